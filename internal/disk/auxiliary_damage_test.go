@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -57,7 +58,7 @@ func (f *damagedEntriesFS) Rename(oldPath, newPath string) error {
 func newDamagedEntriesFixture(t *testing.T, inodeNames, blockNames []string) *hostFixture {
 	f, limited := startSmallDriveFixture(t)
 	f.write("a", record.KindObject, 1)
-	f.countKeys(keyspaceRecord)
+	f.countKeys(keyspace.Record)
 	f.closeHost()
 	findPaths := func(names []string) (paths []string) {
 		for _, name := range names {

@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -36,7 +37,7 @@ func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) (er
 		// The shard collector looks for the prepare in the index.
 		b.indexPrepare(request.WriteID)
 		b.hasSegments = true
-		b.setTracked(b.encodeWriteID(keyspaceSegments, request.WriteID), encodeSegments(request.Segments))
+		b.setTracked(b.encodeWriteID(keyspace.Segments, request.WriteID), keyspace.EncodeSegments(request.Segments))
 	}
 	return err
 }
@@ -50,7 +51,7 @@ func (b *batch) setPayload(id record.WriteID, payload diskapi.Payload) {
 
 func (b *batch) setPayloadLocation(id record.WriteID, location payloadLocation) {
 	b.valueBuffer, b.changedPayloads = location.appendTo(b.valueBuffer[:0]), append(b.changedPayloads, id)
-	b.set(b.encodeWriteID(keyspacePayload, id), b.valueBuffer)
+	b.set(b.encodeWriteID(keyspace.Payload, id), b.valueBuffer)
 }
 
 // checkPayloadSpace returns diskapi.ErrFull while the payload log cannot take more.
@@ -129,7 +130,7 @@ func (b *batch) estimatePayloadSize(object *record.Record) uint64 {
 
 // countGarbage precedes the drop or replacement of a payload whose record does not tell its size.
 func (b *batch) countGarbage(id record.WriteID) error {
-	value, err := b.get(b.encodeWriteID(keyspacePayload, id))
+	value, err := b.get(b.encodeWriteID(keyspace.Payload, id))
 	if !isLocation(value) {
 		return err
 	}
@@ -140,7 +141,7 @@ func (b *batch) countGarbage(id record.WriteID) error {
 
 func (b *batch) dropPayload(id record.WriteID) error {
 	b.changedPayloads = append(b.changedPayloads, id)
-	b.remove(b.encodeWriteID(keyspacePayload, id))
+	b.remove(b.encodeWriteID(keyspace.Payload, id))
 	b.disk.droppedPayloads.Add(1)
 	return b.releaseSegments(id)
 }
@@ -150,14 +151,14 @@ func (b *batch) releaseSegments(id record.WriteID) error {
 	if !b.hasSegments {
 		return nil
 	}
-	value, err := b.get(b.encodeWriteID(keyspaceSegments, id))
+	value, err := b.get(b.encodeWriteID(keyspace.Segments, id))
 	if value == nil || err != nil {
 		return err
 	}
-	segments, err := decodeSegments(value)
+	segments, err := keyspace.DecodeSegments(value)
 	b.disk.shards.pin(id, segments)
 	b.pinned = append(b.pinned, id)
-	b.setTracked(b.encodeWriteID(keyspaceSegments, id), nil)
+	b.setTracked(b.encodeWriteID(keyspace.Segments, id), nil)
 	return err
 }
 
@@ -166,17 +167,17 @@ func (b *batch) holdPrepare(key record.Key, id record.WriteID, lacksSegments boo
 	previous, _ := b.takePrepare(id)
 	b.needsLogEntry, b.prepareSequence = true, b.sequence+1
 	prepared := preparedWrite{key: key, preparedAt: time.Now(), lacksSegments: lacksSegments}
-	indexKey := b.encodeWriteID(keyspacePrepare, id)
+	indexKey := b.encodeWriteID(keyspace.Prepare, id)
 	b.beginOperation(operationSet, indexKey)
 	prepared.indexKeyPosition = b.locateEntrySuffix(len(indexKey))
-	b.entry = appendField(b.entry, b.encodePrepare(&prepared))
+	b.entry = keyspace.AppendField(b.entry, b.encodePrepare(&prepared))
 	prepared.keyPosition = b.locateEntrySuffix(len(key))
 	if b.prepares[id] = prepared; previous.isIndexed {
 		b.indexPrepare(id)
 	}
 }
 
-// encodePrepare returns a value of keyspacePrepare, which ends with the record key.
+// encodePrepare returns a value of keyspace.Prepare, which ends with the record key.
 func (b *batch) encodePrepare(prepared *preparedWrite) []byte {
 	b.valueBuffer = append(append(b.valueBuffer[:0], 0), prepared.key...)
 	if prepared.lacksSegments {
@@ -190,7 +191,7 @@ func (b *batch) indexPrepare(id record.WriteID) {
 	if prepared, isHeld := b.prepares[id]; isHeld && !prepared.isIndexed {
 		prepared.isIndexed = true
 		b.prepares[id] = prepared
-		_ = b.writes.Set(b.encodeWriteID(keyspacePrepare, id), b.encodePrepare(&prepared), nil)
+		_ = b.writes.Set(b.encodeWriteID(keyspace.Prepare, id), b.encodePrepare(&prepared), nil)
 	}
 }
 
@@ -199,7 +200,7 @@ func (b *batch) takePrepare(id record.WriteID) (preparedWrite, bool) {
 	prepared, isHeld := b.prepares[id]
 	if isHeld {
 		delete(b.prepares, id)
-		indexKey := b.encodeWriteID(keyspacePrepare, id)
+		indexKey := b.encodeWriteID(keyspace.Prepare, id)
 		b.addOperationWithKeyAt(prepared.indexKeyPosition, operationDelete, indexKey, nil)
 		if prepared.isIndexed {
 			_ = b.writes.Delete(indexKey, nil)

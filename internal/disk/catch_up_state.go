@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -224,11 +225,11 @@ func (b *batch) setOrphanMark(id record.WriteID, key record.Key, mark orphanMark
 	b.editState().OrphanMarkDigest ^= hashOrphanMark(id, previous) ^ hashOrphanMark(id, mark)
 	if mark == writeUnmarked {
 		delete(b.orphanMarks, id)
-		b.remove(b.encodeWriteID(keyspaceOrphanMark, id))
+		b.remove(b.encodeWriteID(keyspace.OrphanMark, id))
 		return
 	}
 	b.orphanMarks[id] = mark
-	b.set(b.encodeWriteID(keyspaceOrphanMark, id), append([]byte{byte(mark)}, key...))
+	b.set(b.encodeWriteID(keyspace.OrphanMark, id), append([]byte{byte(mark)}, key...))
 }
 
 func hashOrphanMark(id record.WriteID, mark orphanMark) uint64 {
@@ -240,7 +241,7 @@ func hashOrphanMark(id record.WriteID, mark orphanMark) uint64 {
 
 func (d *Disk) listOrphanMarks(request *diskapi.OrphanMarksRequest) (*diskapi.OrphanMarksReply, error) {
 	reply := new(diskapi.OrphanMarksReply)
-	return reply, d.scanKeyspace(keyspaceOrphanMark, append(request.After[:], 0), func(id, value []byte) bool {
+	return reply, d.scanKeyspace(keyspace.OrphanMark, append(request.After[:], 0), func(id, value []byte) bool {
 		if reply.HasMore = len(reply.Marks) >= max(request.Limit, 1); !reply.HasMore {
 			reply.Marks = append(reply.Marks, diskapi.OrphanMark{
 				WriteID: record.WriteID(id), Key: record.Key(value[1:]), IsAborted: orphanMark(value[0]) == writeAborted,
@@ -298,15 +299,15 @@ func (d *Disk) lookUpKeys(request *diskapi.LookupRequest) (*diskapi.ScanResult, 
 	}
 	defer d.applySlowdown(time.Now())
 	result := &diskapi.ScanResult{Next: diskapi.KeyspaceEnd}
-	return result, d.readIndex(newLookupOptions(), func(index reader) error {
+	return result, d.readIndex(keyspace.NewLookupOptions(), func(index reader) error {
 		var writer record.RunWriter
 		for _, key := range request.Keys {
 			if len(writer.Run) >= maxReplyValueBytes {
 				result.Next = key
 				break
 			}
-			encodedKey := keyspaceRecord.encodeKey(key)
-			value, err := lookUp(index.Iterator, encodedKey)
+			encodedKey := keyspace.Record.EncodeKey(key)
+			value, err := keyspace.LookUp(index.Iterator, encodedKey)
 			if err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -156,7 +157,7 @@ func (d *Disk) readChanges(cursor diskapi.Cursor, limit int) (diskapi.ChangesRes
 		if kind != operationStoreRecord && kind != operationLogChange {
 			return nil
 		}
-		stored, err := decodeRecord(value)
+		stored, err := keyspace.DecodeRecord(value)
 		page.addChanges(diskapi.Change{Key: record.Key(key), Record: stored})
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -95,7 +96,7 @@ func TestRestoredFilesSurviveAPowerLossAfterTheOpen(t *testing.T) {
 					}
 				}
 				writeObjects(testCase.objectCount)
-				f.countKeys(keyspaceRecord)
+				f.countKeys(keyspace.Record)
 				f.closeHost()
 
 				f.requireSuccess(os.CopyFS(backupPath, os.DirFS(path)))

@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -32,5 +33,5 @@ func (d *Disk) compactMarkedRange() error {
 	}
 	defer d.release()
 	defer d.markedRange.Store(nil)
-	return d.containError(d.database.Compact(d.guard.ctx, keyspaceRecord.encodeKey(marked.Start), keyspaceRecord.encodeKey(marked.End), true))
+	return d.containError(d.database.Compact(d.guard.ctx, keyspace.Record.EncodeKey(marked.Start), keyspace.Record.EncodeKey(marked.End), true))
 }

@@ -16,6 +16,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -143,7 +144,7 @@ func TestOnlyAPersistentReadErrorDiscardsTheIndex(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)
 			f.write("a", record.KindObject, 1)
-			f.countKeys(keyspaceRecord)
+			f.countKeys(keyspace.Record)
 			f.closeHost()
 			var remainingCount atomic.Int64
 			remainingCount.Store(failureCount)
@@ -169,7 +170,7 @@ func TestDamageInAnOldJournalEntryOnlyTrimsTheChangeLog(t *testing.T) {
 	start, written := f.readChanges(diskapi.Cursor{}, 0).Next, newWrite("damaged key", record.KindObject, 2)
 	f.write("a", record.KindTombstone, 1)
 	mustCall(f, diskapi.Prepare, written.newPrepare())
-	f.countKeys(keyspacePrepare)
+	f.countKeys(keyspace.Prepare)
 	mustCall(f, diskapi.Commit, written.newCommit())
 	f.closeHost()
 	for _, path := range f.listIndexFiles("journal") {

@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -33,18 +34,18 @@ func TestLargeRequestsWithoutTheReserveExtendNoJournalFile(t *testing.T) {
 	}
 	for name, request := range map[string]struct {
 		needsVote bool
-		space     keyspace
+		space     keyspace.Prefix
 		send      func(*hostFixture)
 	}{
-		"write-back": {true, keyspaceRecord, func(f *hostFixture) {
+		"write-back": {true, keyspace.Record, func(f *hostFixture) {
 			isAccepted := mustCall(f, diskapi.WriteBack, diskapi.WriteBackRequest{Items: items}).IsAccepted
 			requireEqual(f, "each item is accepted", slices.Equal(isAccepted, slices.Repeat([]bool{true}, itemCount)), true)
 		}},
-		"orphan marks": {true, keyspaceOrphanMark, func(f *hostFixture) { mustCall(f, diskapi.Advance, f.newStep(marks)) }},
-		"records of a catch-up": {false, keyspaceRecord, func(f *hostFixture) {
+		"orphan marks": {true, keyspace.OrphanMark, func(f *hostFixture) { mustCall(f, diskapi.Advance, f.newStep(marks)) }},
+		"records of a catch-up": {false, keyspace.Record, func(f *hostFixture) {
 			f.requireSuccess(f.host.StoreCatchUpRecords(f.Context(), layout.DiskID{}, f.newStep(nil).BootID, changes, false))
 		}},
-		"orphan marks of a catch-up": {false, keyspaceOrphanMark, func(f *hostFixture) {
+		"orphan marks of a catch-up": {false, keyspace.OrphanMark, func(f *hostFixture) {
 			f.requireSuccess(f.host.FinishCatchUp(f.Context(), new(f.newStep(marks)), 0, nil))
 		}},
 	} {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/knownbug"
 	"shardwalk/internal/testkit/slowtest"
@@ -30,7 +31,7 @@ func TestNearlyEmptyFileSystemKeepsRoomForACompaction(t *testing.T) {
 		ballast := &f.getDisk().space.largeBallast
 		initialCount := ballast.countFiles()
 		f.write(newIncompressibleName(0, largeBallastSize), record.KindValue, 1)
-		f.countKeys(keyspaceRecord)
+		f.countKeys(keyspace.Record)
 		time.Sleep(time.Second)
 		requireEqual(t, "the ballast has grown by twice the record", ballast.countFiles() >= initialCount+2, true)
 	})

@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -154,7 +155,7 @@ func TestDamagedIndexIsWholeOrBlank(t *testing.T) {
 		original.write(fmt.Sprintf("%02d", counter), record.KindObject, counter)
 		switch counter {
 		case 10:
-			original.countKeys(keyspacePrepare)
+			original.countKeys(keyspace.Prepare)
 		case 20:
 			original.requireSuccess(original.getDisk().database.Flush())
 		case 25, 30:

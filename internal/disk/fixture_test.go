@@ -14,6 +14,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -220,7 +221,7 @@ func (f *hostFixture) requireStored(expected testWrite) {
 	}
 }
 
-func (f *hostFixture) countKeys(space keyspace) int {
+func (f *hostFixture) countKeys(space keyspace.Prefix) int {
 	count := 0
 	// The index has the prepares only after a checkpoint, which starts before the second batch.
 	for range 2 {

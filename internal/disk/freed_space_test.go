@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -57,19 +58,19 @@ func TestIndexedPayloadsDoNotGiveTheFreeSpaceToTheBallast(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := startSmallDriveFixture(t)
-		f.fillKeyspace(keyspacePayload, 20<<20)
+		f.fillKeyspace(keyspace.Payload, 20<<20)
 		time.Sleep(time.Minute)
 		f.write("added", record.KindObject, 1000)
 	})
 }
 
 // fillKeyspace adds tables with size incompressible bytes, whose values are payloads of format version 1.
-func (f *hostFixture) fillKeyspace(space keyspace, size int) {
+func (f *hostFixture) fillKeyspace(space keyspace.Prefix, size int) {
 	random, shard := rand.NewChaCha8([32]byte{}), make([]byte, 128<<10)
 	for counter := range uint64(size / len(shard)) {
 		_, _ = random.Read(shard) // It never fails.
-		key := space.encodeWriteID(newWrite("", record.KindObject, counter).getID())
-		f.requireSuccess(f.getDisk().database.Set(key, append(appendField(nil, []byte("metadata")), shard...), pebble.NoSync))
+		key := space.EncodeWriteID(newWrite("", record.KindObject, counter).getID())
+		f.requireSuccess(f.getDisk().database.Set(key, append(keyspace.AppendField(nil, []byte("metadata")), shard...), pebble.NoSync))
 	}
 	f.requireSuccess(f.getDisk().database.Flush())
 	f.mutate(func(b *batch) { b.editState().HasOnlyLoggedPayloads = false })

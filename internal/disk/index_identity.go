@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,7 +39,7 @@ func readIndexIdentity(fileSystem vfs.FS, path string, clusterID [16]byte) (*ide
 
 // readFlushedState returns the protocol state of an index without replaying its journal.
 func readFlushedState(fileSystem vfs.FS, indexPath string) (state protocolState, err error) {
-	err = readFlushedValue(fileSystem, indexPath, stateKey(), func(value []byte) error { return json.Unmarshal(value, &state) })
+	err = readFlushedValue(fileSystem, indexPath, keyspace.GetStateKey(), func(value []byte) error { return json.Unmarshal(value, &state) })
 	return state, err
 }
 
@@ -47,7 +48,7 @@ func readFlushedValue(fileSystem vfs.FS, indexPath string, key []byte, decode fu
 	guard := newGuardedFS(fileSystem)
 	defer func() {
 		if err != nil { // The guard has seen every I/O error, so any other error is in the data.
-			guard.fail(fmt.Errorf("%w: %v", errCorrupt, err))
+			guard.fail(fmt.Errorf("%w: %v", keyspace.ErrCorrupt, err))
 			err = guard.getFailure()
 		}
 	}()

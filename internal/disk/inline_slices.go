@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -20,7 +21,7 @@ func (d *Disk) selectPayload(iterator *pebble.Iterator, request *diskapi.ReadReq
 	if request.Detail == diskapi.DetailInlineShard && object.Size > diskapi.MaxInlineSize {
 		detail = diskapi.DetailRecord
 	} else if detail == diskapi.DetailShard && isSliced {
-		value, err := lookUp(iterator, keyspacePayload.encodeWriteID(object.Version.WriteID))
+		value, err := keyspace.LookUp(iterator, keyspace.Payload.EncodeWriteID(object.Version.WriteID))
 		if err != nil {
 			return diskapi.Payload{}, err
 		}

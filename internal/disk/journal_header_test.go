@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -16,7 +17,7 @@ func TestDamagedJournalHeaderCostsNoRecord(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f, _ := startVotingFixture(t)
 				stored := f.writeObjects(20, 100)
-				f.countKeys(keyspaceRecord)
+				f.countKeys(keyspace.Record)
 				if stored = append(stored, f.write("after the checkpoint", record.KindObject, 100)); stopsCleanly {
 					f.host.Close()
 				}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"shardwalk/internal/disk/keyfilter"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -67,7 +68,7 @@ func (f *keyFilters) refresh(d *Disk, keyCount uint64) {
 		d.users.Go(func() {
 			pacer := d.newScanPacer()
 			defer pacer.Finish()
-			err := d.scanKeyspace(keyspaceRecord, nil, func(key, _ []byte) bool {
+			err := d.scanKeyspace(keyspace.Record, nil, func(key, _ []byte) bool {
 				built.AddExisting(key)
 				return pacer.admitRecord()
 			})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/liveness"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/knownbug"
@@ -52,7 +53,7 @@ func TestKnownBugOneDamagedTableCostsAllRecordsOfItsDisk(t *testing.T) {
 	reproduceBug(t, "L14", func(t *testing.T) error {
 		f, _ := startVotingFixture(t)
 		f.writeObjects(20, 100)
-		f.countKeys(keyspaceRecord)
+		f.countKeys(keyspace.Record)
 		f.write("only in the journal", record.KindObject, 100)
 		f.closeHost()
 		path := f.listIndexFiles(".sst")[0]

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/keyspace"
 )
 
 // A killed disk leaves no file list. The manifest's tail still names the manifest of the copy that was written last, and that
@@ -29,7 +30,7 @@ func (d *Disk) listForeignFiles(names []string) ([]string, error) {
 		}
 	}
 	var start checkpoint
-	err := readFlushedValue(filteredFS{d.indexFS, foreignNames}, d.getIndexPath(), checkpointKey(), func(value []byte) (err error) {
+	err := readFlushedValue(filteredFS{d.indexFS, foreignNames}, d.getIndexPath(), keyspace.GetCheckpointKey(), func(value []byte) (err error) {
 		start, err = decodeCheckpoint(value)
 		return err
 	})

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -18,7 +19,7 @@ func TestScrubFindsADamagedManifest(t *testing.T) {
 		f.requireSuccess(err)
 		return damage
 	}
-	f.countKeys(keyspaceRecord)
+	f.countKeys(keyspace.Record)
 	requireEqual(t, "damage of an intact index", verifyIndex(), "")
 	names, err := memory.List("/disk/" + indexDirectory)
 	f.requireSuccess(err)
@@ -47,7 +48,7 @@ func TestUpgradeDoesNotAppendToAPayloadFileOfVersion2(t *testing.T) {
 	defer f.closeHost()
 	f.startVoting()
 	f.requireStored(f.write("new", record.KindObject, 1<<62))
-	f.countKeys(keyspaceRecord)
+	f.countKeys(keyspace.Record)
 	for path, expected := range contents {
 		requireEqual(t, "size of "+path, len(f.readFile(path)), len(expected))
 	}

@@ -13,12 +13,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
 
-func (f *hostFixture) measureTables(space keyspace) uint64 {
-	bounds := space.getBounds()
+func (f *hostFixture) measureTables(space keyspace.Prefix) uint64 {
+	bounds := space.GetBounds()
 	usedBytes, err := f.getDisk().database.EstimateDiskUsage(bounds.LowerBound, bounds.UpperBound)
 	f.requireSuccess(err)
 	return usedBytes
@@ -109,7 +110,7 @@ func TestIdleDiskReleasesDeletedPayloads(t *testing.T) {
 			f.write(fmt.Sprint(index), record.KindTombstone, 2*objectCount)
 		}
 		time.Sleep(time.Minute)
-		requireEqual(t, "bytes of location tables", f.measureTables(keyspacePayload), 0)
+		requireEqual(t, "bytes of location tables", f.measureTables(keyspace.Payload), 0)
 		requireEqual(t, "bytes of payload files", f.measureFiles("payloads"), 0)
 	})
 }
@@ -147,7 +148,7 @@ func TestReadFollowsARelocatedPayload(t *testing.T) {
 		d, kept := f.getDisk(), f.write("kept", record.KindObject, 1)
 		f.requireSuccess(f.tryWrite(newSizedWrite("dropped", 2, 100<<10)))
 		f.write("dropped", record.KindTombstone, 3)
-		f.requireSuccess(d.readIndex(newLookupOptions(), func(index reader) error {
+		f.requireSuccess(d.readIndex(keyspace.NewLookupOptions(), func(index reader) error {
 			f.requireSuccess((&payloadCollector{disk: d}).runRound(index.view.garbageBytes, 0))
 			requireEqual(t, "size of the payload log", d.payloads.getSize() < 1<<10, true)
 			payload, _, err := d.lookUpPayload(index.Iterator, kept.getID(), diskapi.DetailShard, nil)
@@ -185,7 +186,7 @@ func TestDiskThatAwaitsACompactionTakesWriteBacks(t *testing.T) {
 			_, _ = random.Read(name) // It never fails.
 			f.write(string(name), record.KindTombstone, 1+counter)
 		}
-		f.countKeys(keyspaceRecord)
+		f.countKeys(keyspace.Record)
 		for _, availableBytes := range []uint64{32 << 20, 0} {
 			memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: availableBytes})
 			time.Sleep(time.Minute)

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 )
 
 // Pebble appends to its MANIFEST inside the sector of earlier edits, whose obsolete tables and journal segments are
@@ -66,7 +67,7 @@ func (m *manifestFile) Sync() error {
 		m.guard.syncedManifest.Store(&manifestDigest{m.path, m.tailOffset + len(m.tail), m.hasher.Sum64()})
 	}
 	content := make([]byte, manifestTailSize)
-	copy(content[8:], appendField(appendField(appendNumbers(nil, uint64(m.tailOffset)), []byte(m.guard.PathBase(m.path))), m.tail))
+	copy(content[8:], keyspace.AppendField(keyspace.AppendField(keyspace.AppendNumbers(nil, uint64(m.tailOffset)), []byte(m.guard.PathBase(m.path))), m.tail))
 	binary.LittleEndian.PutUint64(content, xxh3.Hash(content[8:]))
 	file, err := m.guard.OpenReadWrite(m.guard.getManifestTailPath(m.path), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -82,8 +83,8 @@ func (g *guardedFS) readManifestTail(directory string) (tailOffset int, name str
 	if len(stored) != manifestTailSize || binary.LittleEndian.Uint64(stored) != xxh3.Hash(stored[8:]) {
 		return 0, "", nil
 	}
-	fields := valueReader{remaining: stored[8:]}
-	return int(fields.readNumber()), string(fields.readField()), fields.readField()
+	fields := keyspace.Reader{Remaining: stored[8:]}
+	return int(fields.ReadNumber()), string(fields.ReadField()), fields.ReadField()
 }
 
 // restoreManifest returns the synced content of the MANIFEST at path if its tail is damaged and has an intact copy, and otherwise nil.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -26,7 +27,7 @@ func (f *hostFixture) extendVersion1Log(size int) {
 	f.requireSuccess(err)
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, size)
 	_, _ = random.Read(value) // It never fails.
-	f.requireSuccess(errors.Join(database.Set(keyspaceMetadata.encodeKey("filler"), value, pebble.Sync), database.Close()))
+	f.requireSuccess(errors.Join(database.Set(keyspace.Metadata.EncodeKey("filler"), value, pebble.Sync), database.Close()))
 }
 
 func TestDriveWithoutAFreeByteMigrates(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -17,7 +18,7 @@ func TestMissingPayloadsOfBothFormatVersionsAreRebuilt(t *testing.T) {
 	migrated.record.Size, current.record.Size = 10, 20
 	f.writeBack(migrated, 1)
 	f.writeBack(current, 1)
-	f.mutate(func(b *batch) { b.setTracked(keyspaceMissing.encodeWriteID(migrated.getID()), []byte(migrated.key)) })
+	f.mutate(func(b *batch) { b.setTracked(keyspace.Missing.EncodeWriteID(migrated.getID()), []byte(migrated.key)) })
 	for remaining := []testWrite{migrated, current}; ; remaining = remaining[1:] {
 		missing, err := f.getDisk().listMissingPayloads(record.WriteID{}, 10)
 		f.requireSuccess(err)

@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/keyspace"
 )
 
 // This file handles a directory with the files of two copies of a disk. Files of the same name are those of the copy that
@@ -99,7 +100,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is unreadable: %w", ErrRefused, d.path, manifestTailName, tailErr)
 	case tailName == "" && tailErr == nil && (hasTwoIndexes || len(markers) > 1 && len(openTimes) > 0 && !wasOpenedHere):
 		// Without a bound, a copy of a crashed disk looks the same. The disk is faulted until its set can heal it.
-		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing or damaged", errCorrupt, d.path, manifestTailName)
+		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing or damaged", keyspace.ErrCorrupt, d.path, manifestTailName)
 	case tailErr != nil && len(markers) > 1 && !wasOpenedHere:
 		// Without a bound, only the tail tells two indexes from a crash.
 		return nil, tailErr

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -107,7 +108,7 @@ func (f *backupFixture) runBoots(count int) (newest testWrite) {
 		f.startVoting()
 		f.counter += 2
 		newest = f.write("key", record.KindObject, f.counter)
-		f.countKeys(keyspaceRecord) // It flushes the record into a table.
+		f.countKeys(keyspace.Record) // It flushes the record into a table.
 		f.closeHost()
 	}
 	return newest

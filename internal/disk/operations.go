@@ -6,6 +6,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -49,7 +50,7 @@ func (b *batch) finishEntry() []byte {
 // addOperation appends an operation to the batch's entry.
 func (b *batch) addOperation(kind operationKind, key, value []byte) {
 	b.beginOperation(kind, key)
-	b.entry = appendField(b.entry, value)
+	b.entry = keyspace.AppendField(b.entry, value)
 }
 
 // beginOperation appends an operation up to the end of its key.
@@ -64,7 +65,7 @@ func (b *batch) addOperationWithKeyAt(earlier journal.Position, kind operationKi
 		return
 	}
 	b.entry = binary.AppendUvarint(append(b.entry, byte(kind)), uint64(len(key))<<1|1)
-	b.entry = appendField(binary.AppendUvarint(b.entry, uint64(earlier.Offset)), value)
+	b.entry = keyspace.AppendField(binary.AppendUvarint(b.entry, uint64(earlier.Offset)), value)
 }
 
 // locateEntrySuffix returns the position that the last size bytes of the entry will have in the journal.
@@ -88,7 +89,7 @@ func (b *batch) remove(key []byte) {
 // setRecord writes a record that is not absent, and logs it as a change.
 func (b *batch) setRecord(key record.Key, stored *record.Record) {
 	b.valueBuffer = stored.Append(b.valueBuffer[:0])
-	indexKey := b.encodeKey(keyspaceRecord, key)
+	indexKey := b.encodeKey(keyspace.Record, key)
 	var earlier journal.Position
 	if prepared := b.prepares[stored.Version.WriteID]; prepared.key == key {
 		earlier = prepared.keyPosition
@@ -109,16 +110,16 @@ func decodeSequence(entry journal.Entry) uint64 { return binary.LittleEndian.Uin
 
 // visitOperations calls visit for each operation of entry, with slices of entry.Segment.
 func visitOperations(entry journal.Entry, visit func(kind operationKind, key, value []byte) error) error {
-	for fields := (valueReader{remaining: entry.Body[sequenceSize:]}); fields.hasMore(); {
-		kind, keyHeader := operationKind(fields.readNumber()), fields.readNumber()
+	for fields := (keyspace.Reader{Remaining: entry.Body[sequenceSize:]}); fields.HasMore(); {
+		kind, keyHeader := operationKind(fields.ReadNumber()), fields.ReadNumber()
 		keySource := &fields
 		if isReference := keyHeader&1 != 0; isReference {
-			keySource = &valueReader{remaining: entry.Segment}
-			keySource.readBytes(fields.readNumber())
+			keySource = &keyspace.Reader{Remaining: entry.Segment}
+			keySource.ReadBytes(fields.ReadNumber())
 		}
-		key, value := keySource.readBytes(keyHeader>>1), fields.readField()
-		if fields.err != nil || keySource.err != nil || kind < operationSet || kind > operationSetTotals {
-			return fmt.Errorf("%w: the journal entry with sequence number %d has a malformed operation of kind %d", errCorrupt, decodeSequence(entry), kind)
+		key, value := keySource.ReadBytes(keyHeader>>1), fields.ReadField()
+		if fields.Err != nil || keySource.Err != nil || kind < operationSet || kind > operationSetTotals {
+			return fmt.Errorf("%w: the journal entry with sequence number %d has a malformed operation of kind %d", keyspace.ErrCorrupt, decodeSequence(entry), kind)
 		}
 		if err := visit(kind, key, value); err != nil {
 			return err

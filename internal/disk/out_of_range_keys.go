@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -153,7 +154,7 @@ func (d *Disk) reclaimSpace(ctx context.Context) error {
 	if err := d.acquire(); err != nil {
 		return err
 	}
-	err := d.containError(d.compactAfterRemovals(&d.droppedTombstones, 1, keyspacePayload, keyspaceState))
+	err := d.containError(d.compactAfterRemovals(&d.droppedTombstones, 1, keyspace.Payload, keyspace.State))
 	d.release()
 	if err != nil && !isRefusal(err) {
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -214,7 +215,7 @@ func (d *Disk) measurePayloadFiles() (files []fileUsage, garbage uint64, err err
 // scanLocations calls visit for the payloads in the log, from the write id start on, until it returns false.
 func (d *Disk) scanLocations(start []byte, visit func(record.WriteID, payloadLocation) bool) error {
 	var decodeErr error
-	err := d.scanKeyspace(keyspacePayload, start, func(id, value []byte) bool {
+	err := d.scanKeyspace(keyspace.Payload, start, func(id, value []byte) bool {
 		if !isLocation(value) {
 			return true
 		}

@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -118,7 +119,7 @@ func TestRepeatedImitationOfAHeaderDoesNotFillTheIndex(t *testing.T) {
 		f.removeManifest()
 		f.writeFile(f.listIndexFiles("payloads")[0], bytes.Repeat(binary.LittleEndian.AppendUint64(nil, 513), 10_000))
 		f.openHost()
-		count := f.countKeys(keyspacePayload)
+		count := f.countKeys(keyspace.Payload)
 		requireEqual(t, fmt.Sprintf("%d candidates are at most 100", count), count <= 100, true)
 	})
 }
@@ -197,7 +198,7 @@ func TestDistinctImitationsOfAHeaderLeaveSpaceForHealing(t *testing.T) {
 			return false
 		})
 		f.openHost()
-		count := f.countKeys(keyspacePayload)
+		count := f.countKeys(keyspace.Payload)
 		requireEqual(t, fmt.Sprintf("%d candidates are at most 100", count), count <= 100, true)
 	})
 }
@@ -213,7 +214,7 @@ func TestDamageInAFileOfVersion1CostsOnlyItsBlock(t *testing.T) {
 		for counter := range uint64(20) {
 			written := newSizedWrite(fmt.Sprint(counter), 1+counter, 10<<10)
 			writes = append(writes, written)
-			f.requireSuccess(database.Set(keyspacePayload.encodeWriteID(written.getID()), append(appendField(nil, "metadata"), written.getShard()...), pebble.Sync))
+			f.requireSuccess(database.Set(keyspace.Payload.EncodeWriteID(written.getID()), append(keyspace.AppendField(nil, "metadata"), written.getShard()...), pebble.Sync))
 		}
 		minCount := len(writes) - 4 // A block of the log has 32 KiB.
 		if suffix == tableSuffix {

@@ -7,6 +7,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -29,7 +30,7 @@ func computeFrameSeed(clusterID [16]byte, index layout.DiskIndex) uint32 {
 func appendFrame(buffer []byte, seed uint32, id record.WriteID, payload diskapi.Payload) []byte {
 	start := len(buffer)
 	buffer = append(append(buffer, frameMarker+"\x00\x00\x00\x00"...), id[:]...)
-	buffer = appendNumbers(buffer, uint64(len(payload.Header)), uint64(len(payload.Shard)))
+	buffer = keyspace.AppendNumbers(buffer, uint64(len(payload.Header)), uint64(len(payload.Shard)))
 	buffer = append(append(buffer, payload.Header...), payload.Shard...)
 	binary.LittleEndian.PutUint32(buffer[start+len(frameMarker):], seed^uint32(xxh3.Hash(buffer[start+frameChecksumEnd:])))
 	return buffer
@@ -41,10 +42,10 @@ func parseFrame(content []byte, seed uint32) (found locatedPayload, isIntact boo
 		return found, false
 	}
 	content = content[:min(len(content), maxFrameSize)]
-	fields := valueReader{remaining: content[frameWriteIDEnd:]}
-	sizes := payloadLocation{headerSize: fields.readNumber(), shardSize: fields.readNumber()}
-	sizes.prefixSize = uint64(len(content) - len(fields.remaining))
-	if _, _ = fields.readBytes(sizes.headerSize), fields.readBytes(sizes.shardSize); fields.err != nil {
+	fields := keyspace.Reader{Remaining: content[frameWriteIDEnd:]}
+	sizes := payloadLocation{headerSize: fields.ReadNumber(), shardSize: fields.ReadNumber()}
+	sizes.prefixSize = uint64(len(content) - len(fields.Remaining))
+	if _, _ = fields.ReadBytes(sizes.headerSize), fields.ReadBytes(sizes.shardSize); fields.Err != nil {
 		return found, false
 	}
 	checksum := seed ^ uint32(xxh3.Hash(content[frameChecksumEnd:sizes.getSize()]))

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -23,9 +24,9 @@ func (h *Host) FreeLoggedPayloads(id layout.DiskID, bootID uint64, writeIDs []re
 		return err
 	}
 	locationsByFile := map[uint64][]payloadLocation{}
-	err = d.readIndex(newLookupOptions(), func(index reader) error {
+	err = d.readIndex(keyspace.NewLookupOptions(), func(index reader) error {
 		for _, writeID := range writeIDs {
-			value, err := lookUp(index.Iterator, keyspacePayload.encodeWriteID(writeID))
+			value, err := keyspace.LookUp(index.Iterator, keyspace.Payload.EncodeWriteID(writeID))
 			if err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -43,10 +44,10 @@ type payloadLocation struct {
 
 func (l payloadLocation) getSize() uint64 { return l.prefixSize + l.headerSize + l.shardSize }
 
-// appendTo appends a value of keyspacePayload. Its zero byte tells it from the values of format version 1,
+// appendTo appends a value of keyspace.Payload. Its zero byte tells it from the values of format version 1,
 // which are the payload itself and start with the size of its header.
 func (l payloadLocation) appendTo(buffer []byte) []byte {
-	buffer = appendNumbers(buffer, 0, l.fileNumber, l.offset, l.headerSize, l.shardSize, l.prefixSize)
+	buffer = keyspace.AppendNumbers(buffer, 0, l.fileNumber, l.offset, l.headerSize, l.shardSize, l.prefixSize)
 	if l.isSalvaged {
 		buffer = append(buffer, 1)
 	}
@@ -56,14 +57,14 @@ func (l payloadLocation) appendTo(buffer []byte) []byte {
 func isLocation(value []byte) bool { return len(value) > 0 && value[0] == 0 }
 
 func decodeLocation(value []byte) (payloadLocation, error) {
-	fields := valueReader{remaining: value}
-	fields.readNumber()
-	location := payloadLocation{fileNumber: fields.readNumber(), offset: fields.readNumber(), headerSize: fields.readNumber(), shardSize: fields.readNumber()}
-	if fields.hasMore() {
-		location.prefixSize = fields.readNumber()
+	fields := keyspace.Reader{Remaining: value}
+	fields.ReadNumber()
+	location := payloadLocation{fileNumber: fields.ReadNumber(), offset: fields.ReadNumber(), headerSize: fields.ReadNumber(), shardSize: fields.ReadNumber()}
+	if fields.HasMore() {
+		location.prefixSize = fields.ReadNumber()
 	}
-	location.isSalvaged = fields.hasMore()
-	return location, fields.err
+	location.isSalvaged = fields.HasMore()
+	return location, fields.Err
 }
 
 func isSalvaged(value []byte) bool {
@@ -74,11 +75,11 @@ func isSalvaged(value []byte) bool {
 	return location.isSalvaged
 }
 
-// payloadFile is an entry of keyspacePayloadFile: a file of the log, and the bytes of it that are synced.
+// payloadFile is an entry of keyspace.PayloadFile: a file of the log, and the bytes of it that are synced.
 type payloadFile struct{ number, size uint64 }
 
-func (f payloadFile) encodeKey() []byte   { return keyspacePayloadFile.encodeNumber(f.number) }
-func (f payloadFile) encodeValue() []byte { return appendNumbers(nil, f.size) }
+func (f payloadFile) encodeKey() []byte   { return keyspace.PayloadFile.EncodeNumber(f.number) }
+func (f payloadFile) encodeValue() []byte { return keyspace.AppendNumbers(nil, f.size) }
 
 // payloadAppend is an operationAppendPayloads.
 type payloadAppend struct {
@@ -199,7 +200,7 @@ func (l *payloadLog) sync() error {
 	return nil
 }
 
-// encodeActiveValue returns the synced active file's value of keyspacePayloadFile, with a copy of its tail. The next
+// encodeActiveValue returns the synced active file's value of keyspace.PayloadFile, with a copy of its tail. The next
 // write continues in that sector, all of which a power loss can then destroy.
 func (l *payloadLog) encodeActiveValue() []byte {
 	return append(l.getActiveFile().encodeValue(), l.tail...)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -12,11 +13,11 @@ import (
 // A file that is missing, truncated or inaccessible costs only its payloads, which are then rebuilt (I18).
 func (d *Disk) openPayloadLog(appends []payloadAppend) error {
 	l := &d.payloads
-	err := d.scanKeyspace(keyspacePayloadFile, nil, func(key, value []byte) bool {
+	err := d.scanKeyspace(keyspace.PayloadFile, nil, func(key, value []byte) bool {
 		l.sealActiveFile()
-		fields := valueReader{remaining: value}
-		l.activeNumber, l.writtenSize = decodeNumber(key), fields.readNumber()
-		l.tail = append(l.tail[:0], fields.remaining...)
+		fields := keyspace.Reader{Remaining: value}
+		l.activeNumber, l.writtenSize = keyspace.DecodeNumber(key), fields.ReadNumber()
+		l.tail = append(l.tail[:0], fields.Remaining...)
 		return true
 	})
 	if err != nil || l.activeNumber == 0 {

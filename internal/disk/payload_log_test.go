@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -27,7 +28,7 @@ func TestUnframedPayloadsOfTheJournalSurviveTheActiveFile(t *testing.T) {
 			log.mutex.Lock()
 			defer log.mutex.Unlock()
 			log.buffer, b.appendedBytes = append(log.buffer, content...), location.getSize()
-			b.set(keyspacePayload.encodeWriteID(written.getID()), location.appendTo(nil))
+			b.set(keyspace.Payload.EncodeWriteID(written.getID()), location.appendTo(nil))
 		})
 		f.closeHost()
 		f.requireSuccess(memory.Remove(f.listIndexFiles("payloads")[0]))
@@ -41,7 +42,7 @@ func TestTornFirstSectorOfALaterPayloadFileIsRestored(t *testing.T) {
 	f.write("a", record.KindObject, 1)
 	f.requireSuccess(f.getDisk().sealPayloadFile(1))
 	written, path := f.write("b", record.KindObject, 2), f.getDisk().payloads.getPath(2)
-	f.countKeys(keyspacePayload)
+	f.countKeys(keyspace.Payload)
 	f.closeHost()
 	f.writeFile(path, make([]byte, payloadSectorSize))
 	f.restart()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -14,17 +15,17 @@ const migrationStepBytes = 8 << 20
 // migrateIndexedPayloads moves the payloads of format version 1 to the log, where they outlive the index (I18).
 // It pauses while the disk is short of space.
 func (d *Disk) migrateIndexedPayloads() error {
-	start, movedBytes := []byte{byte(keyspacePayload)}, 0
+	start, movedBytes := []byte{byte(keyspace.Payload)}, 0
 	hasSpace := func() bool { return d.space.getUsableBytes() > 4*migrationStepBytes }
 	if d.view.Load().state.HasOnlyLoggedPayloads || !hasSpace() {
 		return nil
 	}
-	err := d.visitWriteIDs(keyspacePayload, func(value []byte) bool { return !isLocation(value) }, func(ids []record.WriteID) (err error) {
+	err := d.visitWriteIDs(keyspace.Payload, func(value []byte) bool { return !isLocation(value) }, func(ids []record.WriteID) (err error) {
 		for len(ids) > 0 && err == nil {
 			if !hasSpace() {
 				return convertSpaceError(syscall.ENOSPC)
 			}
-			end := append(keyspacePayload.encodeWriteID(ids[len(ids)-1]), 0)
+			end := append(keyspace.Payload.EncodeWriteID(ids[len(ids)-1]), 0)
 			// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
 			_, err = d.waitForMutation(context.Background(), maxRelocatedBytes, func(b *batch) (err error) {
 				initialSize := d.payloads.getSize()
@@ -52,14 +53,14 @@ func (d *Disk) migrateIndexedPayloads() error {
 func (b *batch) movePayloadsToLog(ids []record.WriteID) ([]record.WriteID, error) {
 	var relocations []relocation
 	for size := 0; len(ids) > 0 && size < maxRelocatedBytes; ids = ids[1:] {
-		value, err := b.get(b.encodeWriteID(keyspacePayload, ids[0]))
+		value, err := b.get(b.encodeWriteID(keyspace.Payload, ids[0]))
 		if err != nil {
 			return ids, err
 		}
 		if value == nil || isLocation(value) || slices.Contains(b.changedPayloads, ids[0]) {
 			continue
 		}
-		payload, err := decodePayload(slices.Clone(value))
+		payload, err := keyspace.DecodeVersion1Payload(slices.Clone(value))
 		if err != nil {
 			return ids, err
 		}

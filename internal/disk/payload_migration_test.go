@@ -11,12 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
 
 func (f *hostFixture) hasIndexedPayloads() (isFound bool) {
-	f.requireSuccess(f.getDisk().scanKeyspace(keyspacePayload, nil, func(_, value []byte) bool {
+	f.requireSuccess(f.getDisk().scanKeyspace(keyspace.Payload, nil, func(_, value []byte) bool {
 		isFound = !isLocation(value)
 		return !isFound
 	}))
@@ -31,7 +32,7 @@ func (f *hostFixture) requirePayloadMigration(isComplete bool) {
 
 func (f *hostFixture) readAllPayloads() string {
 	var text strings.Builder
-	f.requireSuccess(f.getDisk().scanKeyspace(keyspacePayload, nil, func(id, _ []byte) bool {
+	f.requireSuccess(f.getDisk().scanKeyspace(keyspace.Payload, nil, func(id, _ []byte) bool {
 		payload := mustCall(f, diskapi.ReadPayload, diskapi.ReadPayloadRequest{WriteID: record.WriteID(id)})
 		fmt.Fprintf(&text, "%x %x %x\n", id, payload.Header, payload.Shard)
 		return true
@@ -81,7 +82,7 @@ func TestPayloadMigrationIsNotRecordedWhileItLacksSpace(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, limited := startSmallDriveFixture(t)
-		f.fillKeyspace(keyspacePayload, 4<<20)
+		f.fillKeyspace(keyspace.Payload, 4<<20)
 		expected := f.readAllPayloads()
 		f.requireSuccess(limited.SetCapacity(smallDriveBytes, int64(computeReserve(smallDriveBytes))+3*migrationStepBytes))
 		time.Sleep(5 * time.Second) // The ballast grows with the tables.

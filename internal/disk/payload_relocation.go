@@ -6,6 +6,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -85,7 +86,7 @@ func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
 // selectUnchangedPayloads omits the payloads that were dropped or replaced since they were read.
 func (b *batch) selectUnchangedPayloads(relocations []relocation) (unchanged []relocation, _ error) {
 	for _, moved := range relocations {
-		value, err := b.get(b.encodeWriteID(keyspacePayload, moved.id))
+		value, err := b.get(b.encodeWriteID(keyspace.Payload, moved.id))
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -35,7 +36,7 @@ const (
 	salvageRetryInterval = time.Minute
 )
 
-// locatedPayload is an entry of keyspacePayload.
+// locatedPayload is an entry of keyspace.Payload.
 type locatedPayload struct {
 	id       record.WriteID
 	location payloadLocation
@@ -125,7 +126,7 @@ func (d *Disk) storeSalvagedLocations(found []locatedPayload) error {
 	for chunk := range slices.Chunk(found, salvageBatchCount) {
 		err := d.mutateSalvage(len(chunk), func(b *batch) error {
 			for _, salvaged := range chunk {
-				key := keyspacePayload.encodeWriteID(salvaged.id)
+				key := keyspace.Payload.EncodeWriteID(salvaged.id)
 				if value, err := b.get(key); err != nil {
 					return err
 				} else if (value == nil || isSalvaged(value)) && !slices.Contains(b.changedPayloads, salvaged.id) {
@@ -144,10 +145,10 @@ func (d *Disk) storeSalvagedLocations(found []locatedPayload) error {
 
 // dropUnreferencedPayloads ends a salvage. It keeps the salvaged payloads of the records that await a rebuild.
 func (d *Disk) dropUnreferencedPayloads() error {
-	if err := d.visitWriteIDs(keyspaceMissing, func([]byte) bool { return true }, d.resolveCandidates); err != nil {
+	if err := d.visitWriteIDs(keyspace.Missing, func([]byte) bool { return true }, d.resolveCandidates); err != nil {
 		return err
 	}
-	err := d.visitWriteIDs(keyspacePayload, isSalvaged, func(ids []record.WriteID) error {
+	err := d.visitWriteIDs(keyspace.Payload, isSalvaged, func(ids []record.WriteID) error {
 		return d.mutateSalvage(len(ids), func(b *batch) error { return b.dropSalvagedPayloads(ids) })
 	})
 	if err != nil {
@@ -175,7 +176,7 @@ func (b *batch) dropSalvagedPayloads(ids []record.WriteID) error {
 	changedEarlier := b.changedPayloads
 	for _, id := range ids {
 		isMissing, missingErr := b.isPayloadMissing(id)
-		value, err := b.get(b.encodeWriteID(keyspacePayload, id))
+		value, err := b.get(b.encodeWriteID(keyspace.Payload, id))
 		if err = errors.Join(err, missingErr); err == nil && !isMissing && isSalvaged(value) && !slices.Contains(changedEarlier, id) {
 			err = errors.Join(b.countGarbage(id), b.dropPayload(id))
 		}
@@ -187,7 +188,7 @@ func (b *batch) dropSalvagedPayloads(ids []record.WriteID) error {
 }
 
 // visitWriteIDs calls visit with batches of the keys of space whose values isSelected accepts. No iterator is open meanwhile.
-func (d *Disk) visitWriteIDs(space keyspace, isSelected func(value []byte) bool, visit func([]record.WriteID) error) error {
+func (d *Disk) visitWriteIDs(space keyspace.Prefix, isSelected func(value []byte) bool, visit func([]record.WriteID) error) error {
 	for start := []byte(nil); ; {
 		var ids []record.WriteID
 		err := d.scanKeyspace(space, start, func(id, value []byte) bool {
@@ -208,7 +209,7 @@ func (d *Disk) visitWriteIDs(space keyspace, isSelected func(value []byte) bool,
 
 // reuseSalvagedPayload makes a salvaged copy the payload of write id if its bytes equal payload, and reports whether it did.
 func (b *batch) reuseSalvagedPayload(id record.WriteID, payload diskapi.Payload) (bool, error) {
-	value, err := b.get(b.encodeWriteID(keyspacePayload, id))
+	value, err := b.get(b.encodeWriteID(keyspace.Payload, id))
 	if value == nil && err == nil {
 		value, err = b.disk.findUnframedPayload(id)
 	}
@@ -225,7 +226,7 @@ func (b *batch) reuseSalvagedPayload(id record.WriteID, payload diskapi.Payload)
 	}
 	location.isSalvaged = false
 	// The payload is not among changedPayloads, because a relocation in the same batch must still move it.
-	b.setTracked(b.encodeWriteID(keyspacePayload, id), location.appendTo(nil))
+	b.setTracked(b.encodeWriteID(keyspace.Payload, id), location.appendTo(nil))
 	return true, err
 }
 
@@ -245,7 +246,7 @@ func (d *Disk) comparePayload(salvaged locatedPayload, rebuilt diskapi.Payload) 
 
 // compareSalvagedPayload does the read of reuseSalvagedPayload off the committer. It returns the zero value if there is no salvaged copy.
 func (d *Disk) compareSalvagedPayload(request *diskapi.PrepareRequest) payloadComparison {
-	value, _ := d.getLatestValue(nil, keyspacePayload.encodeWriteID(request.WriteID)) // The committer repeats the lookup, and reports its error.
+	value, _ := d.getLatestValue(nil, keyspace.Payload.EncodeWriteID(request.WriteID)) // The committer repeats the lookup, and reports its error.
 	if location, err := decodeLocation(value); isSalvaged(value) && err == nil {
 		return d.comparePayload(locatedPayload{request.WriteID, location}, request.Payload)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -190,7 +191,7 @@ func checkReleasePayloadsAreSalvaged(t *testing.T, release string, formatVersion
 		}
 		time.Sleep(2 * time.Minute)
 		requirePayloads()
-		requireEqual(t, "location count", f.countKeys(keyspacePayload), len(expected))
+		requireEqual(t, "location count", f.countKeys(keyspace.Payload), len(expected))
 	})
 }
 
@@ -211,7 +212,7 @@ func TestTornLastSectorOfThePayloadLogIsRestored(t *testing.T) {
 		f, _ := startVotingFixture(t)
 		writes := f.writeObjects(2, minSyncedPayloadSize+100)
 		if hasCheckpoint {
-			f.countKeys(keyspacePayload)
+			f.countKeys(keyspace.Payload)
 		}
 		f.closeHost()
 		path := f.listIndexFiles("payloads")[0]

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -18,7 +19,7 @@ import (
 
 const (
 	unframedHeaderFormat = 1
-	// candidateTag starts the key of a candidate in keyspacePayload. No write id has such a time.
+	// candidateTag starts the key of a candidate in keyspace.Payload. No write id has such a time.
 	candidateTag        = "\xff\xff"
 	candidatePrefixSize = len(candidateTag) + 4
 )
@@ -37,30 +38,30 @@ func (d *Disk) parseUnframedHeader(content []byte, location payloadLocation) (fo
 		return found, false
 	}
 	content = content[:min(len(content), maxHeaderSize)]
-	fields := valueReader{remaining: content[2:]}
+	fields := keyspace.Reader{Remaining: content[2:]}
 	skipString := func() (code uint64) {
-		code = fields.readNumber()
-		fields.readBytes(max(code, dictionarySize) - dictionarySize)
+		code = fields.ReadNumber()
+		fields.ReadBytes(max(code, dictionarySize) - dictionarySize)
 		return code
 	}
-	for range fields.readNumber() {
+	for range fields.ReadNumber() {
 		if name, _ := skipString(), skipString(); name == 0 {
 			return found, false
 		}
 	}
 	algorithm, value := skipString(), skipString()
-	body := content[:len(content)-len(fields.remaining)]
-	checksum := fields.readBytes(checksumSize)
-	if fields.err != nil || algorithm+value != 0 && (algorithm < firstAlgorithm || algorithm > lastAlgorithm) {
+	body := content[:len(content)-len(fields.Remaining)]
+	checksum := fields.ReadBytes(checksumSize)
+	if fields.Err != nil || algorithm+value != 0 && (algorithm < firstAlgorithm || algorithm > lastAlgorithm) {
 		return found, false
 	}
 	key := encodeCandidatePrefix(binary.LittleEndian.Uint32(checksum) ^ uint32(xxh3.Hash(body)))
-	copy(found.id[:], appendNumbers(key, location.offset, location.fileNumber))
+	copy(found.id[:], keyspace.AppendNumbers(key, location.offset, location.fileNumber))
 	found.location, found.location.headerSize = location, uint64(len(body)+checksumSize)
 	return found, true
 }
 
-// findUnframedPayload returns the value of keyspacePayload for the candidate that is the payload of write id, or else
+// findUnframedPayload returns the value of keyspace.Payload for the candidate that is the payload of write id, or else
 // for one that is unreadable, or else nil.
 func (d *Disk) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
 	if d.salvageStage.Load() == salvageFinished {

@@ -6,6 +6,7 @@ import (
 	"github.com/google/btree"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -69,12 +70,12 @@ func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 // loadPromises sets highestPromise, contestedKeys and excludedBound from the index.
 func (b *batch) loadPromises() (err error) {
 	b.contestedKeys = btree.NewG(8, func(first, second diskapi.ContestedKey) bool { return first.Key < second.Key })
-	scanErr := b.disk.scanKeyspace(keyspaceRecord, []byte{byte(record.SpacePromise)}, func(name, value []byte) bool {
+	scanErr := b.disk.scanKeyspace(keyspace.Record, []byte{byte(record.SpacePromise)}, func(name, value []byte) bool {
 		if record.Space(name[0]) != record.SpacePromise {
 			return false
 		}
 		key := record.Key(name)
-		if b.records[key], err = decodeRecord(value); err == nil {
+		if b.records[key], err = keyspace.DecodeRecord(value); err == nil {
 			err = b.updateContestedKeys(key, b.records[key].Version.Counter)
 		}
 		clear(b.records)

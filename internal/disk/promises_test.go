@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -59,7 +60,7 @@ func TestDiskThatAwaitsAPurgeAcceptsAReproposal(t *testing.T) {
 		f.write(string(name), record.KindValue, 2)
 		f.write("a", record.KindTombstone, 4)
 		f.write("b", record.KindTombstone, 6)
-		f.countKeys(keyspaceRecord)
+		f.countKeys(keyspace.Record)
 		time.Sleep(time.Second)
 		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: f.getDisk().indexFS.getTableBytes()})
 		time.Sleep(time.Second)
@@ -79,7 +80,7 @@ func TestRepeatedPromiseKeepsThePrepareOfItsSource(t *testing.T) {
 	}
 	payload := mustCall(f, diskapi.ReadPayload, diskapi.ReadPayloadRequest{WriteID: source.getID()})
 	requireEqual(t, "shard of the source", string(payload.Shard), source.getShard())
-	requireEqual(t, "prepare count", f.countKeys(keyspacePrepare), 1)
+	requireEqual(t, "prepare count", f.countKeys(keyspace.Prepare), 1)
 }
 
 // A feed counts no change below the bound, so the promises that exclude no record must leave it alone.

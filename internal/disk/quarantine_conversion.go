@@ -16,6 +16,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -83,10 +84,10 @@ func (d *Disk) replaceQuarantinedFile(replaced *quarantinedFile, content []byte)
 
 // appendVersion1Frame appends a frame if key and value are an index entry with a payload.
 func (d *Disk) appendVersion1Frame(frames, key, value []byte) []byte {
-	if len(key) != 1+len(record.WriteID{}) || keyspace(key[0]) != keyspacePayload || len(value) == 0 || isLocation(value) {
+	if len(key) != 1+len(record.WriteID{}) || keyspace.Prefix(key[0]) != keyspace.Payload || len(value) == 0 || isLocation(value) {
 		return frames
 	}
-	payload, err := decodePayload(value)
+	payload, err := keyspace.DecodeVersion1Payload(value)
 	if err != nil {
 		return frames
 	}
@@ -100,7 +101,7 @@ func (d *Disk) extractFromTable(path string) (frames []byte, _ error) {
 		return nil, err
 	}
 	damage, err := d.guard.verifyTable(d.guard.ctx, file, func(table *sstable.Reader) error {
-		bounds := keyspacePayload.getBounds()
+		bounds := keyspace.Payload.GetBounds()
 		iterator, err := table.NewIter(sstable.NoTransforms, bounds.LowerBound, bounds.UpperBound, sstable.AssertNoBlobHandles)
 		if err != nil {
 			return err

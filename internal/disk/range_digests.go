@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/rangedigest"
 	"shardwalk/internal/record"
 )
@@ -38,7 +39,7 @@ type rangeDigests struct {
 }
 
 func newRecordBounds(start, end record.Key) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: keyspaceRecord.encodeKey(start), UpperBound: keyspaceRecord.encodeKey(end)}
+	return &pebble.IterOptions{LowerBound: keyspace.Record.EncodeKey(start), UpperBound: keyspace.Record.EncodeKey(end)}
 }
 
 func (d *Disk) newRangeBuilder() *rangedigest.Builder {

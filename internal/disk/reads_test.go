@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -114,7 +115,7 @@ func TestPurgeRemovesTombstonesAndTheirSamples(t *testing.T) {
 		requireEqual(t, "dropped tombstones", droppedCount, tombstoneCount-2)
 		requireEqual(t, "samples", fmt.Sprint(mustCall(f, diskapi.Samples, request).Samples), fmt.Sprint(expected[1:2]))
 		time.Sleep(time.Minute)
-		f.requireSuccess(d.readIndex(keyspaceRecord.getBounds(), func(index reader) error {
+		f.requireSuccess(d.readIndex(keyspace.Record.GetBounds(), func(index reader) error {
 			for valid := index.First(); valid; {
 				valid = index.Next()
 			}

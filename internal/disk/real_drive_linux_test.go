@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -220,7 +221,7 @@ func TestScrubFindsDamageUnderThePageCache(t *testing.T) {
 		small, large := newSizedWrite("text of a table", 1, 1<<10), newWrite("large", record.KindObject, 2)
 		f.requireSuccess(f.tryWriteSegment(large, 0, 0, "text of a file"))
 		f.requireSuccess(errors.Join(f.tryWrite(small), f.tryWrite(large, diskapi.Segment{Size: 14})))
-		f.countKeys(keyspaceRecord)
+		f.countKeys(keyspace.Record)
 		damageAndVerify := func(text string) (damage string) {
 			content, err := os.ReadFile(volume.ImagePath)
 			f.requireSuccess(err)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -57,8 +58,8 @@ func (d *Disk) readRecords(keys []record.Key) ([]record.Record, error) {
 	readRemaining := func() {
 		for index := nextIndex.Add(1) - 1; index < int64(len(keys)); index = nextIndex.Add(1) - 1 {
 			var value []byte
-			if value, errs[index] = d.getLatestValue(nil, keyspaceRecord.encodeKey(keys[index])); errs[index] == nil {
-				records[index], errs[index] = decodeRecord(value)
+			if value, errs[index] = d.getLatestValue(nil, keyspace.Record.EncodeKey(keys[index])); errs[index] == nil {
+				records[index], errs[index] = keyspace.DecodeRecord(value)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -79,8 +80,8 @@ func (h *Host) FindLostShardFiles(id layout.DiskID, after record.WriteID, limit 
 		return nil, next, err
 	}
 	var incomplete []record.WriteID
-	err = d.scanKeyspace(keyspaceSegments, append(after[:], 0), func(key, value []byte) bool {
-		segments, _ := decodeSegments(value) // The next use of the payload reports a malformed list.
+	err = d.scanKeyspace(keyspace.Segments, append(after[:], 0), func(key, value []byte) bool {
+		segments, _ := keyspace.DecodeSegments(value) // The next use of the payload reports a malformed list.
 		if !d.shards.hasFiles(record.WriteID(key), segments) {
 			incomplete = append(incomplete, record.WriteID(key))
 		}
@@ -112,7 +113,7 @@ func (h *Host) SampleShardFiles(id layout.DiskID, count int) ([]record.WriteID, 
 	var newest [16]record.WriteID
 	var previous record.WriteID
 	payloadCount := 0
-	err = d.scanKeyspace(keyspaceSegments, nil, func(key, _ []byte) bool {
+	err = d.scanKeyspace(keyspace.Segments, nil, func(key, _ []byte) bool {
 		if len(sampled) < count {
 			sampled = append(sampled, previous)
 		} else if index := rand.IntN(payloadCount + 1); index < count {

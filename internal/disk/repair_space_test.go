@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -69,7 +70,7 @@ func TestRepairsLeaveRoomForACompaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const totalBytes, tableBytes = 8 << 30, 12 << 20
 		f, memory := startVotingFixture(t)
-		f.fillKeyspace(keyspaceMetadata, tableBytes)
+		f.fillKeyspace(keyspace.Metadata, tableBytes)
 		missing := newWrite("missing", record.KindObject, 1)
 		f.writeBack(missing, 2)
 		for _, step := range []struct {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/rangedigest"
 	"shardwalk/internal/record"
 )
@@ -111,7 +112,7 @@ func (d *Disk) readRun(index reader, request *diskapi.ScanRequest, result *diska
 		}
 		writer.Add(key, value)
 		if prefix := rollup.FindCommonPrefix(key); prefix != nil && record.GetEncodedKind(value).IsLive() {
-			valid = index.SeekGE(keyspaceRecord.encodeKey(record.PrefixEnd(record.Key(prefix))))
+			valid = index.SeekGE(keyspace.Record.EncodeKey(record.PrefixEnd(record.Key(prefix))))
 		} else {
 			valid = index.Next()
 		}

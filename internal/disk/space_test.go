@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -25,7 +26,7 @@ func TestSmallFileSystemAlwaysKeepsRoomForACompaction(t *testing.T) {
 		initialCount := d.space.largeBallast.countFiles()
 		_, _ = rand.NewChaCha8([32]byte{}).Read(name) // It never fails.
 		f.write(string(name), record.KindValue, 1)
-		f.countKeys(keyspaceRecord)
+		f.countKeys(keyspace.Record)
 		time.Sleep(time.Second)
 		requireEqual(t, "the ballast has grown by twice the record", d.space.largeBallast.countFiles() >= initialCount+2, true)
 	})

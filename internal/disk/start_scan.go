@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/background"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/rangedigest"
 	"shardwalk/internal/record"
 )
@@ -38,7 +39,7 @@ func (p *scanPacer) admitRecord() bool {
 // startRecordScan builds the range digests and the key filter in one background scan (journal/decisions/writes/small-writes.md). It runs
 // before the committer does, so each change is either visible to the scan or a later update, never both.
 func (d *Disk) startRecordScan(b *batch) error {
-	iterator, err := d.database.NewIter(keyspaceRecord.getBounds())
+	iterator, err := d.database.NewIter(keyspace.Record.GetBounds())
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -66,7 +67,7 @@ func (f *hostFixture) requireAllKeysInFilter(expectedKeyCount int) {
 	var filters keyFilters
 	f.mutate(func(b *batch) { filters = b.filters })
 	foundCount := 0
-	f.requireSuccess(f.getDisk().scanKeyspace(keyspaceRecord, nil, func(key, _ []byte) bool {
+	f.requireSuccess(f.getDisk().scanKeyspace(keyspace.Record, nil, func(key, _ []byte) bool {
 		if !filters.isAbsent(record.Key(key)) {
 			foundCount++
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 
+	"shardwalk/internal/disk/keyspace"
+
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -46,7 +48,7 @@ func (g *guardedFS) checkTableFooter(path string) error {
 	// An I/O error has failed the guard by now, so it is not taken for corruption.
 	damage, err := g.verifyTable(context.Background(), file, nil)
 	if damage != nil {
-		err = fmt.Errorf("%w: %s: %v", errCorrupt, path, damage)
+		err = fmt.Errorf("%w: %s: %v", keyspace.ErrCorrupt, path, damage)
 	}
 	return g.recordReadError(err)
 }

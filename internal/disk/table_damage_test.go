@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/testkit/slowtest"
 )
 
@@ -24,7 +25,7 @@ func countIntactKeys(path string, keyCount int) (intactCount int, isDetected boo
 		return 0, true
 	}
 	defer database.Close()
-	iterator, err := database.NewIter(newLookupOptions())
+	iterator, err := database.NewIter(keyspace.NewLookupOptions())
 	if err != nil {
 		return 0, true
 	}
@@ -35,7 +36,7 @@ func countIntactKeys(path string, keyCount int) (intactCount int, isDetected boo
 	err = iterator.Error()
 	for index := 0; index < min(len(keys), keyCount) && err == nil; index++ {
 		var value []byte
-		if value, err = lookUp(iterator, []byte(keys[index])); keys[index] == fmt.Sprintf("r%02d", index) && string(value) == fmt.Sprint(index) {
+		if value, err = keyspace.LookUp(iterator, []byte(keys[index])); keys[index] == fmt.Sprintf("r%02d", index) && string(value) == fmt.Sprint(index) {
 			intactCount++
 		}
 	}

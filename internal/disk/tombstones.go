@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/background"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -29,7 +30,7 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 		}
 		var keys []record.Key
 		size := 0
-		err := d.scanKeyspace(keyspaceTombstone, start, func(key, _ []byte) bool {
+		err := d.scanKeyspace(keyspace.Tombstone, start, func(key, _ []byte) bool {
 			if binary.BigEndian.Uint64(key) > floor {
 				return false
 			}

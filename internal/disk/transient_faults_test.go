@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -39,7 +40,7 @@ func TestReadDuringAnUnmountKeepsTheIndex(t *testing.T) {
 		// Each flush writes a table that Pebble has not opened yet.
 		for counter := range uint64(3) {
 			stored := f.write("a", record.KindObject, counter+1)
-			f.countKeys(keyspacePrepare)
+			f.countKeys(keyspace.Prepare)
 			f.requireSuccess(memory.Rename("/disk", "/unmounted"))
 			_, err := call(f, diskapi.Read, diskapi.ReadRequest{Key: stored.key})
 			f.requireError(err, diskapi.ErrOffline)
@@ -99,7 +100,7 @@ func TestIntermittentReadErrorsKeepTheIndex(t *testing.T) {
 			name := make([]byte, 100<<10)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(name) // It never fails.
 			stored := f.write(string(name), record.KindValue, 1)
-			f.countKeys(keyspacePrepare)
+			f.countKeys(keyspace.Prepare)
 			isFailing.Store(true)
 			_, err := call(f, diskapi.Read, diskapi.ReadRequest{Key: stored.key})
 			f.requireError(err, diskapi.ErrOffline)

@@ -3,6 +3,7 @@ package disk
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -11,7 +12,7 @@ func (d *Disk) readNewestVersionMillis(head record.Key) (newestMillis int64, err
 	entryPrefix := record.GetEntryPrefix(head)
 	err = d.readIndex(&pebble.IterOptions{}, func(index reader) error {
 		for _, prefix := range []record.Key{record.GetRetiredIDKey(entryPrefix), entryPrefix} {
-			index.SetBounds(keyspaceRecord.encodeKey(prefix), keyspaceRecord.encodeKey(record.PrefixEnd(prefix)))
+			index.SetBounds(keyspace.Record.EncodeKey(prefix), keyspace.Record.EncodeKey(record.PrefixEnd(prefix)))
 			if index.First() {
 				_, id, _ := record.ParseEntryName(record.Key(index.Key()[1:]).Name())
 				newestMillis = max(newestMillis, id.Millis)

@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
 
@@ -47,8 +48,8 @@ func TestReorderedCallsLeakNothing(t *testing.T) {
 		}
 		mustCall(f, diskapi.Commit, older.newCommit())
 		f.requireStored(newer)
-		requireEqual(t, name+": payloads", f.countKeys(keyspacePayload), index+1)
-		requireEqual(t, name+": prepares and missing payloads", f.countKeys(keyspacePrepare)+f.countKeys(keyspaceMissing), 0)
+		requireEqual(t, name+": payloads", f.countKeys(keyspace.Payload), index+1)
+		requireEqual(t, name+": prepares and missing payloads", f.countKeys(keyspace.Prepare)+f.countKeys(keyspace.Missing), 0)
 	}
 	requireEqual(t, "live records", f.host.GetStatus()[0].LiveRecords, uint64(len(orders)))
 }
@@ -165,6 +166,6 @@ func TestQueueIsBounded(t *testing.T) {
 			}
 		}
 		requireEqual(t, "accepted commits", acceptedCount, 1+maxQueuedMutations)
-		requireEqual(t, "tombstones", f.countKeys(keyspaceTombstone), acceptedCount)
+		requireEqual(t, "tombstones", f.countKeys(keyspace.Tombstone), acceptedCount)
 	})
 }
