@@ -266,7 +266,7 @@ func (c ChildCopy) Finish(ctx context.Context, parent *diskapi.ExportStateReply)
 		b.highest, b.resumesVoting = max(b.highest, parent.Highest), parent.WasVoting
 		if parent.WasVoting {
 			b.resetReservations()
-			c.disk.reservations.inheritActivity(&parent.Activity)
+			c.disk.reservations.InheritActivity(&parent.Activity)
 		}
 		return nil
 	})

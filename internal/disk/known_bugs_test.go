@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
@@ -59,17 +58,5 @@ func TestKnownBugOneDamagedTableCostsAllRecordsOfItsDisk(t *testing.T) {
 		path := f.listIndexFiles(".sst")[0]
 		f.writeFile(path, make([]byte, len(f.readFile(path))))
 		return f.checkReopening(1)
-	})
-}
-
-// A load balancer passes on a request that was signed 3 minutes ago. The gateway refuses it as overtaken unless the idle time covers that delay.
-func TestKnownBugBusySetReportsANewKeyAsWrittenDuringALongForwardingDelay(t *testing.T) {
-	t.Parallel()
-	reproduceBug(t, "transfers-3", func(*testing.T) error {
-		const delay, keysPerSecond = 3 * time.Minute, 6000
-		if idleTime := measureNewKeyIdleTime(delay, keysPerSecond); liveness.MinClientTimeout+idleTime <= delay {
-			return fmt.Errorf("a key that was never written has idleTime=%v after delay=%v at keysPerSecond=%d", idleTime, delay, keysPerSecond)
-		}
-		return nil
 	})
 }

@@ -39,7 +39,7 @@ func (b *batch) isExcluded(key record.Key, version record.Version) (bool, error)
 func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 	if key.Space() == record.SpacePromise {
 		key, b.highestPromise = record.GetPromisedKey(key), max(b.highestPromise, counter)
-		b.disk.reservations.noteCommit(key, counter, b.state.Floor) // Later writes choose a higher counter.
+		b.disk.reservations.NoteCommit(key, counter, b.state.Floor) // Later writes choose a higher counter.
 	} else if b.contestedKeys.Len() == 0 && (counter > b.highestPromise || b.highestPromise <= b.state.Floor) {
 		return nil
 	}

@@ -15,7 +15,7 @@ var _ = registerMutations([]mutation{
 		{"disk/handoff.go", "state.Handoff.HasOutOfRangeKeys || isNarrowed", "isNarrowed"},
 	}},
 	{"copy omits the recent writes of its source", "TestAbandonedWriteStaysBelowALaterOneAcrossASwitch", []sourceEdit{
-		{"disk/reservation_handoff.go", "range parent.Keys {", "range parent.Keys[:0] {"},
+		{"disk/reservation/handoff.go", "range parent.Keys {", "range parent.Keys[:0] {"},
 	}},
 })
 

@@ -74,7 +74,7 @@ var _ = registerMutations([]mutation{
 		{conditionFile, "w.summary = w.updateSummary()", ""},
 	}},
 	{"a conditional reservation hides an unconditional one", "TestConditionalWriteWaitsForAnUnconditionalOneBelowAnotherReservation", []sourceEdit{
-		{"disk/reservation_table.go", "activity.unconditionalReserved > activity.committed", "activity.unconditionalReserved == activity.reserved"},
+		{"disk/reservation/table.go", "activity.unconditionalReserved > activity.committed", "activity.unconditionalReserved == activity.reserved"},
 	}},
 	{"a conditional write does not wait for a second probe", "TestConditionalWriteWaitsForAnUnconditionalOneBelowAnotherReservation", []sourceEdit{
 		{conditionFile, ">= unconditionalWaitTimeout", ">= sourceWaitTimeout"},

@@ -57,7 +57,7 @@ var _ = registerMutations([]mutation{
 		{"store/object/upload_decision.go", "!d.isVersioned && ", ""},
 	}},
 	{"the key lock ignores counters", "TestConcurrentVersionedWritesAllSucceed", []sourceEdit{
-		{"disk/key_locks.go", "cmp.Compare(first.counter, second.counter)", "cmp.Compare(first.requestID, second.requestID)"},
+		{"disk/reservation/key_locks.go", "cmp.Compare(first.counter, second.counter)", "cmp.Compare(first.requestID, second.requestID)"},
 	}},
 })
 

@@ -1,4 +1,4 @@
-package disk
+package reservation
 
 import (
 	"sync"
@@ -11,15 +11,15 @@ import (
 const (
 	// contentionWindow is the time within which a second write makes a key contended, and the lifetime of its payload.
 	contentionWindow = 3 * time.Second
-	// maxContendedBytes bounds contendedPayloads, in which each payload also counts as contendedOverheadBytes.
+	// maxContendedBytes bounds ContendedPayloads, in which each payload also counts as contendedOverheadBytes.
 	maxContendedBytes      = 4 << 20
 	contendedOverheadBytes = 160
 )
 
-// contendedPayloads keeps the recent payloads of keys that are overwritten in quick succession. The winner of a read
+// ContendedPayloads keeps the recent payloads of keys that are overwritten in quick succession. The winner of a read
 // of such a key is often on too few disks to decode, and is overwritten before the reader can ask for the other shards.
 // Only the committer changes it.
-type contendedPayloads struct {
+type ContendedPayloads struct {
 	// queue lists the payloads, oldest first.
 	queue []contendedPayload
 	size  int
@@ -34,8 +34,8 @@ type contendedPayload struct {
 	addedAt time.Time
 }
 
-// add retains the slices of payload.
-func (c *contendedPayloads) add(id record.WriteID, payload diskapi.Payload) {
+// Add retains the slices of payload.
+func (c *ContendedPayloads) Add(id record.WriteID, payload diskapi.Payload) {
 	size := len(payload.Header) + len(payload.Shard) + contendedOverheadBytes
 	c.queue, c.size = append(c.queue, contendedPayload{id, size, time.Now()}), c.size+size
 	c.mutex.Lock()
@@ -46,7 +46,8 @@ func (c *contendedPayloads) add(id record.WriteID, payload diskapi.Payload) {
 	c.payloads[id] = payload
 }
 
-func (c *contendedPayloads) removeExpired() {
+// RemoveExpired drops the oldest payloads beyond maxContendedBytes or contentionWindow.
+func (c *ContendedPayloads) RemoveExpired() {
 	for len(c.queue) > 0 && (c.size > maxContendedBytes || time.Since(c.queue[0].addedAt) > contentionWindow) {
 		c.mutex.Lock()
 		delete(c.payloads, c.queue[0].id)
@@ -55,18 +56,10 @@ func (c *contendedPayloads) removeExpired() {
 	}
 }
 
-// get returns a payload, whose slices the caller must not change.
-func (c *contendedPayloads) get(id record.WriteID) (diskapi.Payload, bool) {
+// Get returns a payload, whose slices the caller must not change.
+func (c *ContendedPayloads) Get(id record.WriteID) (diskapi.Payload, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	payload, found := c.payloads[id]
 	return payload, found
-}
-
-// readRecentPayload is readPayload, and also finds the payload of a contended key that has been overwritten.
-func (d *Disk) readRecentPayload(request *diskapi.ReadPayloadRequest) (*diskapi.Payload, error) {
-	if payload, found := d.contendedPayloads.get(request.WriteID); found && request.AllowsOverwritten {
-		return &payload, nil
-	}
-	return d.readPayload(request)
 }

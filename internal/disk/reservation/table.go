@@ -1,4 +1,6 @@
-package disk
+// Package reservation is what a disk remembers, in memory only, about the recent writes of each key: their
+// reserved counters (I10), their advisory locks, and the payloads of contended keys. It does no I/O, and its memory is bounded.
+package reservation
 
 import (
 	"maps"
@@ -15,7 +17,7 @@ import (
 )
 
 const (
-	// generationSize is the number of keys in each of a reservationTable's two generations, about 2 MiB.
+	// generationSize is the number of keys in each of a Table's two generations, about 2 MiB.
 	generationSize = 27_000
 	// maxRetainedReservations bounds the uncommitted reservations that outlive their generation.
 	maxRetainedReservations = generationSize / 4
@@ -25,7 +27,7 @@ const (
 	maxEvictedGenerations = 32
 )
 
-// keyActivity is what a disk remembers of the writes of one key. Times are readings of reservationTable.getTime.
+// keyActivity is what a disk remembers of the writes of one key. Times are readings of Table.getTime.
 type keyActivity struct {
 	reserved, committed uint64
 	// unconditionalReserved is the highest reservation of an unconditional write. No safety property depends on it.
@@ -76,10 +78,10 @@ type evictedGeneration struct {
 	latestBegin  time.Duration
 }
 
-// reservationTable holds the reservations of the recently written keys, in bounded memory (I10). It replaces
-// whatever it forgets by bounds that apply to every key, so forgetting can delay or refuse a write, but never
+// Table holds the reservations of the recently written keys, in bounded memory (I10). It replaces
+// whatever it evicts by bounds that apply to every key, so an eviction can delay or refuse a write, but never
 // misorder one. It is safe for concurrent use after its first reset.
-type reservationTable struct {
+type Table struct {
 	mutex  sync.Mutex // Guards the fields below.
 	seed   uint64
 	origin time.Time
@@ -96,20 +98,20 @@ type reservationTable struct {
 	sampleTime     time.Duration
 }
 
-// priorActivity is a key's activity before a proposal.
-type priorActivity struct {
-	highest              uint64
-	pendingUnconditional uint64
+// PriorActivity is a key's activity before a proposal.
+type PriorActivity struct {
+	Highest              uint64
+	PendingUnconditional uint64
 	otherBegin           time.Duration
-	modifiedMillis       int64
-	// isContended is set if the disk knows of another request that began within contentionWindow.
-	isContended     bool
-	hasPendingWrite bool
-	hasOtherRequest bool
+	ModifiedMillis       int64
+	// IsContended is set if the disk knows of another request that began within contentionWindow.
+	IsContended     bool
+	HasPendingWrite bool
+	HasOtherRequest bool
 }
 
-// reset forgets everything. highest is at least every counter that was ever stored or reserved.
-func (t *reservationTable) reset(highest uint64) {
+// Reset forgets everything. highest is at least every counter that was ever stored or reserved.
+func (t *Table) Reset(highest uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.origin.IsZero() {
@@ -121,15 +123,15 @@ func (t *reservationTable) reset(highest uint64) {
 }
 
 // getTime reads the monotonic clock.
-func (t *reservationTable) getTime() time.Duration { return time.Since(t.origin) }
+func (t *Table) getTime() time.Duration { return time.Since(t.origin) }
 
-// getIdleMillis returns the value of diskapi.Reservation.IdleMillis.
-func (t *reservationTable) getIdleMillis(prior priorActivity) uint32 {
+// GetIdleMillis returns the value of diskapi.Reservation.IdleMillis.
+func (t *Table) GetIdleMillis(prior PriorActivity) uint32 {
 	return uint32(min((t.getTime() - prior.otherBegin).Milliseconds(), math.MaxUint32))
 }
 
 // takeLocked returns the activity of key, which the caller stores in the current generation under hash.
-func (t *reservationTable) takeLocked(key record.Key, floor uint64, requestAge time.Duration) (hash uint64, activity keyActivity) {
+func (t *Table) takeLocked(key record.Key, floor uint64, requestAge time.Duration) (hash uint64, activity keyActivity) {
 	hash = xxh3.HashStringSeed(string(key), t.seed)
 	activity, found := t.current[hash]
 	if found {
@@ -142,13 +144,13 @@ func (t *reservationTable) takeLocked(key record.Key, floor uint64, requestAge t
 		activity = keyActivity{latestBegin: begin, otherBegin: begin}
 	}
 	if len(t.current) >= generationSize {
-		t.forgetPreviousLocked(floor)
+		t.evictPreviousLocked(floor)
 	}
 	return hash, activity
 }
 
-// forgetPreviousLocked starts a new generation. No write at or below floor can still commit.
-func (t *reservationTable) forgetPreviousLocked(floor uint64) {
+// evictPreviousLocked starts a new generation. No write at or below floor can still commit.
+func (t *Table) evictPreviousLocked(floor uint64) {
 	retained := map[uint64]keyActivity{}
 	evicted := evictedGeneration{sortedHashes: make([]uint64, 0, len(t.previous)), latestBegin: t.evictedBegin}
 	for hash, activity := range t.previous {
@@ -170,7 +172,7 @@ func (t *reservationTable) forgetPreviousLocked(floor uint64) {
 	maps.Copy(t.current, retained)
 }
 
-func (t *reservationTable) expireGenerationsLocked(now time.Duration) {
+func (t *Table) expireGenerationsLocked(now time.Duration) {
 	for len(t.evictedGenerations) > 0 {
 		oldest := t.evictedGenerations[0]
 		if len(t.evictedGenerations) <= maxEvictedGenerations && now-oldest.latestBegin < generationRetention {
@@ -182,7 +184,7 @@ func (t *reservationTable) expireGenerationsLocked(now time.Duration) {
 
 // getEvictedBeginLocked bounds the beginnings of the evicted requests of a key. It searches only the
 // generations that could refuse a request of requestAge.
-func (t *reservationTable) getEvictedBeginLocked(hash uint64, requestAge time.Duration) time.Duration {
+func (t *Table) getEvictedBeginLocked(hash uint64, requestAge time.Duration) time.Duration {
 	if len(t.evictedGenerations) == 0 {
 		return t.evictedBegin
 	}
@@ -200,23 +202,23 @@ func (t *reservationTable) getEvictedBeginLocked(hash uint64, requestAge time.Du
 	return bound
 }
 
-// reserve applies proposal. Even the zero Proposal keeps the key from being evicted.
-func (t *reservationTable) reserve(key record.Key, proposal diskapi.Proposal, floor uint64) priorActivity {
+// Reserve applies proposal. Even the zero Proposal keeps the key from being evicted.
+func (t *Table) Reserve(key record.Key, proposal diskapi.Proposal, floor uint64) PriorActivity {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	requestAge := time.Duration(proposal.AgeMillis) * time.Millisecond
 	hash, activity := t.takeLocked(key, floor, requestAge)
-	prior := priorActivity{highest: max(t.evictedCounter, activity.reserved, activity.committed), otherBegin: activity.latestBegin, modifiedMillis: activity.modifiedMillis}
-	prior.hasPendingWrite = activity.reserved > activity.committed
+	prior := PriorActivity{Highest: max(t.evictedCounter, activity.reserved, activity.committed), otherBegin: activity.latestBegin, ModifiedMillis: activity.modifiedMillis}
+	prior.HasPendingWrite = activity.reserved > activity.committed
 	if activity.unconditionalReserved > activity.committed {
-		prior.pendingUnconditional = activity.unconditionalReserved
+		prior.PendingUnconditional = activity.unconditionalReserved
 	}
 	if record.IsUnconditionalCounter(proposal.Counter) {
 		activity.unconditionalReserved = max(activity.unconditionalReserved, proposal.Counter)
 	}
 	now := t.getTime()
-	if prior.hasOtherRequest = activity.addRequester(proposal, now); proposal.RequestID != 0 {
-		prior.isContended = activity.latestRequestID != 0 && now-activity.latestBegin < contentionWindow
+	if prior.HasOtherRequest = activity.addRequester(proposal, now); proposal.RequestID != 0 {
+		prior.IsContended = activity.latestRequestID != 0 && now-activity.latestBegin < contentionWindow
 		prior.otherBegin = activity.addRequest(proposal.RequestID, now-requestAge)
 	}
 	activity.reserved, activity.modifiedMillis = max(activity.reserved, proposal.Counter), max(activity.modifiedMillis, proposal.ModifiedMillis)
@@ -224,9 +226,9 @@ func (t *reservationTable) reserve(key record.Key, proposal diskapi.Proposal, fl
 	return prior
 }
 
-// ageCounters makes every counter that the disk already had maxAge ago conflict for all keys. highest is its current one.
+// AgeCounters makes every counter that the disk already had maxAge ago conflict for all keys. highest is its current one.
 // A purge takes its cutoff from such a counter, and would otherwise pass a low proposal between the two phases of its write.
-func (t *reservationTable) ageCounters(highest uint64, maxAge time.Duration) {
+func (t *Table) AgeCounters(highest uint64, maxAge time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.getTime()
@@ -239,13 +241,13 @@ func (t *reservationTable) ageCounters(highest uint64, maxAge time.Duration) {
 	t.evictedCounter, t.sampledCounter, t.sampleTime = max(t.evictedCounter, t.sampledCounter), highest, now
 }
 
-// noteCommit records that the disk has stored a version of key.
-func (t *reservationTable) noteCommit(key record.Key, counter, floor uint64) {
-	t.noteRecord(key, &record.Record{Version: record.Version{Counter: counter}}, floor)
+// NoteCommit records that the disk has stored a version of key.
+func (t *Table) NoteCommit(key record.Key, counter, floor uint64) {
+	t.NoteRecord(key, &record.Record{Version: record.Version{Counter: counter}}, floor)
 }
 
-// noteRecord is noteCommit, and also keeps the time of an object.
-func (t *reservationTable) noteRecord(key record.Key, stored *record.Record, floor uint64) {
+// NoteRecord is NoteCommit, and also keeps the time of an object.
+func (t *Table) NoteRecord(key record.Key, stored *record.Record, floor uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.current == nil {
@@ -256,8 +258,8 @@ func (t *reservationTable) noteRecord(key record.Key, stored *record.Record, flo
 	t.current[hash] = activity
 }
 
-// getReserved returns a bound on the reservations of key that have not committed on this disk, and the highest one that it remembers.
-func (t *reservationTable) getReserved(key record.Key) (bound, remembered uint64) {
+// GetReserved returns a bound on the reservations of key that have not committed on this disk, and the highest one that it remembers.
+func (t *Table) GetReserved(key record.Key) (bound, remembered uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	hash := xxh3.HashStringSeed(string(key), t.seed)

@@ -1,4 +1,4 @@
-package disk
+package reservation
 
 import (
 	"cmp"
@@ -30,16 +30,16 @@ type keyLock struct {
 	expiry         time.Time
 }
 
-// keyLockTable holds the locks of diskapi.LockKey, only in memory. The zero value is empty. It is safe for concurrent use.
-type keyLockTable struct {
+// KeyLocks holds the locks of diskapi.LockKey, only in memory. The zero value is empty. It is safe for concurrent use.
+type KeyLocks struct {
 	mutex sync.Mutex // Guards the fields below, and the locks.
 	locks map[record.Key]*keyLock
 	// sweepTime is when the unused locks are next removed.
 	sweepTime time.Time
 }
 
-// apply calls respond once: at once, or for a request that waits, within diskapi.KeyLockPollTimeout.
-func (t *keyLockTable) apply(request *diskapi.LockKeyRequest, respond func(diskapi.LockKeyReply)) {
+// Apply calls respond once: at once, or for a request that waits, within diskapi.KeyLockPollTimeout.
+func (t *KeyLocks) Apply(request *diskapi.LockKeyRequest, respond func(diskapi.LockKeyReply)) {
 	t.mutex.Lock()
 	now := time.Now()
 	lock := t.getLockLocked(request.Key, now)
@@ -61,7 +61,7 @@ func (t *keyLockTable) apply(request *diskapi.LockKeyRequest, respond func(diska
 	}
 }
 
-func (t *keyLockTable) getLockLocked(key record.Key, now time.Time) *keyLock {
+func (t *KeyLocks) getLockLocked(key record.Key, now time.Time) *keyLock {
 	if now.After(t.sweepTime) {
 		maps.DeleteFunc(t.locks, func(_ record.Key, lock *keyLock) bool { return !now.Before(lock.expiry) })
 		t.sweepTime = now.Add(diskapi.KeyLockLease)
@@ -78,7 +78,7 @@ func (t *keyLockTable) getLockLocked(key record.Key, now time.Time) *keyLock {
 	return lock
 }
 
-func (t *keyLockTable) endWait(contender *lockContender) {
+func (t *KeyLocks) endWait(contender *lockContender) {
 	t.mutex.Lock()
 	respond := contender.respond
 	contender.respond = nil
@@ -121,8 +121,4 @@ func (l *keyLock) grantNext() (respond func(diskapi.LockKeyReply)) {
 	l.grantedCounter = max(l.grantedCounter, l.holder.counter)
 	respond, l.holder.respond = l.holder.respond, nil
 	return respond
-}
-
-func (d *Disk) lockKey(request *diskapi.LockKeyRequest, respond func(*diskapi.LockKeyReply, error)) {
-	d.keyLocks.apply(request, func(reply diskapi.LockKeyReply) { respond(&reply, nil) })
 }

@@ -1,4 +1,4 @@
-package disk
+package reservation
 
 import (
 	"testing"
@@ -10,15 +10,15 @@ import (
 )
 
 // applyLock returns the reply, which stays zero while the request waits.
-func applyLock(table *keyLockTable, request diskapi.LockKeyRequest) *diskapi.LockKeyReply {
+func applyLock(table *KeyLocks, request diskapi.LockKeyRequest) *diskapi.LockKeyReply {
 	reply := new(diskapi.LockKeyReply)
-	table.apply(&request, func(received diskapi.LockKeyReply) { *reply = received })
+	table.Apply(&request, func(received diskapi.LockKeyReply) { *reply = received })
 	return reply
 }
 
 func TestKeyLockGoesToTheLowestCounter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var table keyLockTable
+		var table KeyLocks
 		send := func(requestID, counter uint64, action diskapi.LockAction) *diskapi.LockKeyReply {
 			return applyLock(&table, diskapi.LockKeyRequest{Key: "a", RequestID: requestID, Counter: counter, Action: action})
 		}
@@ -52,7 +52,7 @@ func TestKeyLockGoesToTheLowestCounter(t *testing.T) {
 
 func TestKeyLockEndsWithItsReleaseOrLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var table keyLockTable
+		var table KeyLocks
 		expectLock := func(key record.Key, requestID uint64, expected bool) {
 			t.Helper()
 			if actual := applyLock(&table, diskapi.LockKeyRequest{Key: key, RequestID: requestID}).IsHeld; actual != expected {

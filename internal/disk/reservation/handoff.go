@@ -1,4 +1,4 @@
-package disk
+package reservation
 
 import (
 	"time"
@@ -9,8 +9,8 @@ import (
 // maxExportedAge exceeds the time for which a write waits for a handoff.
 const maxExportedAge = 12 * time.Second
 
-// exportActivity returns the recent beginnings of writes. The disk must be sealed.
-func (t *reservationTable) exportActivity() diskapi.ExportedActivity {
+// ExportActivity returns the recent beginnings of writes. The disk must be sealed.
+func (t *Table) ExportActivity() diskapi.ExportedActivity {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.getTime()
@@ -33,8 +33,8 @@ func (t *reservationTable) exportActivity() diskapi.ExportedActivity {
 	return exported
 }
 
-// inheritActivity fills a table that has just been reset. The time since the export makes every write seem more recent, which is safe.
-func (t *reservationTable) inheritActivity(parent *diskapi.ExportedActivity) {
+// InheritActivity fills a table that has just been reset. The time since the export makes every write seem more recent, which is safe.
+func (t *Table) InheritActivity(parent *diskapi.ExportedActivity) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.getTime()
