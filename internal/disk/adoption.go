@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 )
 
 // This file has the steps by which a restore makes a copy current. Package rebalance has the protocol.
@@ -51,7 +52,7 @@ func (d *Disk) GetCopyStatus() *CopyStatus {
 // checkCreationStamps precedes startBoot.
 func (b *batch) checkCreationStamps() {
 	d := b.disk
-	d.wasUpgraded = b.state.FormatVersion < FormatVersion
+	d.wasUpgraded = b.state.FormatVersion < identity.FormatVersion
 	switch {
 	case len(d.openingStamps.foreign) == 0:
 	case b.state.WasComplete || d.IsRoot():

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
@@ -62,7 +63,7 @@ func newDamagedEntriesFixture(t *testing.T, inodeNames, blockNames []string) *ho
 	f.closeHost()
 	findPaths := func(names []string) (paths []string) {
 		for _, name := range names {
-			if strings.HasPrefix(name, entryPrefix) {
+			if strings.HasPrefix(name, identity.EntryPrefix) {
 				paths = append(paths, "/disk/"+name)
 			} else {
 				paths = append(paths, f.listIndexFiles(name)[0])
@@ -94,14 +95,14 @@ func TestDamagedAuxiliaryEntryDoesNotKeepADiskOffline(t *testing.T) {
 		inodeNames, blockNames []string
 		keepsRecords           bool
 	}{
-		"inode of the identity":        {[]string{identityFile}, nil, true},
-		"inode of its backup":          {[]string{identityBackupFile}, nil, true},
-		"inode of the ballast":         {[]string{ballastDirectory}, nil, true},
-		"block of the ballast":         {nil, []string{ballastDirectory}, true},
+		"inode of the identity":        {[]string{identity.FileName}, nil, true},
+		"inode of its backup":          {[]string{identity.BackupFileName}, nil, true},
+		"inode of the ballast":         {[]string{identity.BallastDirectory}, nil, true},
+		"block of the ballast":         {nil, []string{identity.BallastDirectory}, true},
 		"inode of the format marker":   {[]string{"marker.format-version"}, nil, true},
 		"inode of the stop marker":     {[]string{"stopped-"}, nil, false},
 		"inode of a journal segment":   {[]string{"journal-"}, nil, false},
-		"block of the index directory": {nil, []string{indexDirectory}, false},
+		"block of the index directory": {nil, []string{identity.IndexDirectory}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -125,7 +126,7 @@ func TestUnreadableIdentityFilesAreRestoredOnlyFromAnIntactIndex(t *testing.T) {
 			stored := f.write("a", record.KindObject, 1)
 			f.closeHost()
 			damaged := damagefs.New(memory)
-			for _, name := range []string{identityFile, identityBackupFile} {
+			for _, name := range []string{identity.FileName, identity.BackupFileName} {
 				f.requireSuccess(damaged.Apply(damagefs.Unreadable, "/disk/"+name, 0, 1))
 			}
 			if f.options.FS = damaged; hasIndex {
@@ -146,9 +147,9 @@ func TestConversionThatSkippedTheFirstIdentityFileIsNoMixOfCopies(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		f.closeHost()
-		converted := f.readFile("/disk/" + identityBackupFile)
+		converted := f.readFile("/disk/" + identity.BackupFileName)
 		f.setIdentityVersion(memory, 2)
-		f.writeFile("/disk/"+identityBackupFile, converted)
+		f.writeFile("/disk/"+identity.BackupFileName, converted)
 		f.restart()
 		f.requireRefusalByEarlierReleases()
 	})
@@ -156,7 +157,7 @@ func TestConversionThatSkippedTheFirstIdentityFileIsNoMixOfCopies(t *testing.T) 
 
 func TestKnownBugDamagedInodesKeepADiskOffline(t *testing.T) {
 	t.Parallel()
-	for name, inodeNames := range map[string][]string{"index directory": {indexDirectory}, "both identity files": {identityFile, identityBackupFile}} {
+	for name, inodeNames := range map[string][]string{"index directory": {identity.IndexDirectory}, "both identity files": {identity.FileName, identity.BackupFileName}} {
 		t.Run(name, func(t *testing.T) {
 			reproduceBug(t, "volumes-3", func(t *testing.T) error {
 				return newDamagedEntriesFixture(t, inodeNames, nil).checkStableBoot(2 * time.Minute)

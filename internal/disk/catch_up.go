@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 )
 
@@ -215,9 +216,9 @@ func (h *Host) storeLeadingMarks(ctx context.Context, state *diskapi.AdvanceRequ
 func (d *Disk) readDirectoryStamp() int64 { return d.directory.readStamp() }
 
 func (d *directory) readStamp() int64 {
-	info, err := d.fileSystem.Stat(d.fileSystem.PathJoin(d.path, identityFile))
+	info, err := d.fileSystem.Stat(d.fileSystem.PathJoin(d.path, identity.FileName))
 	if drive.IgnoreNotExist(err) != nil { // Its inode may be damaged for good.
-		info, err = d.fileSystem.Stat(d.fileSystem.PathJoin(d.path, identityBackupFile))
+		info, err = d.fileSystem.Stat(d.fileSystem.PathJoin(d.path, identity.BackupFileName))
 	}
 	if err != nil {
 		return 0

@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 )
 
@@ -63,11 +64,11 @@ func TestCleanStopLeavesAnEmptiedOrReplacedDirectoryAlone(t *testing.T) {
 			f.requireSuccess(memory.RemoveAll("/disk"))
 			if f.requireSuccess(memory.MkdirAll("/disk", drive.DirectoryMode)); isReplaced {
 				f.requireSuccess(Format(memory, "/disk", testClusterID, layout.DiskID{}))
-				f.writeFile("/disk/"+indexDirectory+"/LOCK", []byte{0}) // In memory, only its modification time identifies a file.
+				f.writeFile("/disk/"+identity.IndexDirectory+"/LOCK", []byte{0}) // In memory, only its modification time identifies a file.
 			}
 			listNames := func() string {
 				names, _ := memory.List("/disk")
-				indexNames, _ := memory.List("/disk/" + indexDirectory)
+				indexNames, _ := memory.List("/disk/" + identity.IndexDirectory)
 				return fmt.Sprint(slices.Sorted(slices.Values(append(names, indexNames...))))
 			}
 			expected := listNames()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 )
 
 // A copying tool leaves its files in the page cache, and every later write depends on them (I1). So an open syncs what
@@ -75,7 +76,7 @@ func (d *Disk) listChangedPaths(indexNames []string) (paths []string) {
 
 // syncAllFiles makes the disk directory at path durable.
 func syncAllFiles(fileSystem *drive.FS, path string) error {
-	if err := fileSystem.SyncEntries(path, identityFile, identityBackupFile, indexDirectory, shardDirectory, quarantineDirectory); err != nil {
+	if err := fileSystem.SyncEntries(path, identity.FileName, identity.BackupFileName, identity.IndexDirectory, identity.ShardDirectory, identity.QuarantineDirectory); err != nil {
 		return fmt.Errorf("sync the files in %s: %w", path, err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
@@ -46,15 +47,15 @@ func restoreSubdirectories(f *hostFixture, backupPath, path string, names ...str
 }
 
 func restoreWithoutIdentity(f *hostFixture, backupPath, path string) {
-	restoreSubdirectories(f, backupPath, path, indexDirectory, shardDirectory, ballastDirectory)
+	restoreSubdirectories(f, backupPath, path, identity.IndexDirectory, identity.ShardDirectory, identity.BallastDirectory)
 }
 
 // restoreInPlace undoes a later boot, and keeps the inodes of the identity and of the index files that both states have.
 func restoreInPlace(f *hostFixture, backupPath, path string) {
 	f.restart()
 	f.closeHost()
-	restoreSubdirectories(f, backupPath, path, shardDirectory)
-	sourcePath, indexPath := filepath.Join(backupPath, indexDirectory), filepath.Join(path, indexDirectory)
+	restoreSubdirectories(f, backupPath, path, identity.ShardDirectory)
+	sourcePath, indexPath := filepath.Join(backupPath, identity.IndexDirectory), filepath.Join(path, identity.IndexDirectory)
 	names, sourceErr := vfs.Default.List(sourcePath)
 	laterNames, err := vfs.Default.List(indexPath)
 	f.requireSuccess(errors.Join(sourceErr, err))
@@ -68,7 +69,7 @@ func restoreInPlace(f *hostFixture, backupPath, path string) {
 }
 
 func restoreShardFiles(f *hostFixture, backupPath, path string) {
-	restoreSubdirectories(f, backupPath, path, shardDirectory)
+	restoreSubdirectories(f, backupPath, path, identity.ShardDirectory)
 }
 
 func TestRestoredFilesSurviveAPowerLossAfterTheOpen(t *testing.T) {

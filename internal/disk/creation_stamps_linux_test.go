@@ -19,6 +19,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -66,12 +67,12 @@ func (f *stampFixture) requireCopy(isExpected bool) {
 
 // removeStopFiles leaves the files of a killed disk.
 func (f *stampFixture) removeStopFiles() {
-	f.runProgram("sh", "-c", `rm -f "$0"/stopped-* "$0"/file-list`, filepath.Join(f.path, indexDirectory))
+	f.runProgram("sh", "-c", `rm -f "$0"/stopped-* "$0"/file-list`, filepath.Join(f.path, identity.IndexDirectory))
 }
 
 // rotateManifestMarker has the effect of Pebble's rotation of its MANIFEST on the marker, in a disk that is then killed.
 func (f *stampFixture) rotateManifestMarker() {
-	paths, err := filepath.Glob(filepath.Join(f.path, indexDirectory, manifestMarkerPrefix+"*"))
+	paths, err := filepath.Glob(filepath.Join(f.path, identity.IndexDirectory, manifestMarkerPrefix+"*"))
 	f.requireSuccess(err)
 	number := drive.ParseFileNumbers([]string{filepath.Base(paths[0])}, manifestMarkerPrefix)[0]
 	time.Sleep(20 * time.Millisecond)
@@ -87,7 +88,7 @@ func TestCopiedDirectoryIsACopyUntilItIsAdopted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStampFixture(t, filepath.Join(t.TempDir(), "disk"))
-			f.requireSuccess(os.MkdirAll(filepath.Join(f.path, shardDirectory), drive.DirectoryMode))
+			f.requireSuccess(os.MkdirAll(filepath.Join(f.path, identity.ShardDirectory), drive.DirectoryMode))
 			f.runProgram("cp", "-a", f.path, f.backupPath)
 			restore(f.hostFixture, f.backupPath, f.path)
 			f.requireCopy(true)
@@ -112,10 +113,10 @@ func TestOriginalDirectoryIsNoCopy(t *testing.T) {
 			f.requireSuccess(errors.Join(os.Rename(first, first+".moved"), os.Rename(second, first), os.Rename(first+".moved", second)))
 		},
 		"lost_stamp": func(f *stampFixture) {
-			f.runProgram("sh", "-c", `rm -f "$0"/created-*`, filepath.Join(f.path, indexDirectory))
+			f.runProgram("sh", "-c", `rm -f "$0"/created-*`, filepath.Join(f.path, identity.IndexDirectory))
 		},
 		"kill_during_the_renewal": func(f *stampFixture) {
-			f.requireSuccess(os.WriteFile(filepath.Join(f.path, indexDirectory, pendingStampName), nil, 0o600))
+			f.requireSuccess(os.WriteFile(filepath.Join(f.path, identity.IndexDirectory, pendingStampName), nil, 0o600))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -206,7 +207,7 @@ func TestDiskOfAnEarlierReleaseIsStampedAtItsFirstOpen(t *testing.T) {
 	t.Parallel()
 	skipWithoutCreationTimes(t)
 	f := newStampFixture(t, filepath.Join(t.TempDir(), "disk"))
-	f.runProgram("sh", "-c", `rm "$0"/created-*`, filepath.Join(f.path, indexDirectory))
+	f.runProgram("sh", "-c", `rm "$0"/created-*`, filepath.Join(f.path, identity.IndexDirectory))
 	f.runProgram("cp", "-a", f.path, f.backupPath)
 	f.options.Paths = []string{f.backupPath}
 	f.requireCopy(false)
@@ -230,7 +231,7 @@ func TestBackupOverADiskWithARotatedManifestIsRefused(t *testing.T) {
 			f.rotateManifestMarker()
 			f.runProgram("cp", flags, f.backupPath+"/.", f.path)
 			f.openHost()
-			f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+			f.requireError(f.host.GetStatus()[0].Err, identity.ErrRefused)
 		})
 	}
 }
@@ -242,11 +243,11 @@ func TestBackupOfVersion2OverTheSameVersionIsACopy(t *testing.T) {
 	f.runBoots(1)
 	f.copyTree(f.memory, f.backup)
 	f.runBoots(1)
-	old := newIdentity(testClusterID, layout.DiskID{})
+	old := identity.New(testClusterID, layout.DiskID{})
 	old.FormatVersion = 2
-	old.Checksum = old.computeChecksum()
+	old.Checksum = old.ComputeChecksum()
 	f.copyTree(f.backup, f.memory)
-	f.requireSuccess(writeIdentity(f.memory, f.path, old))
+	f.requireSuccess(identity.Write(f.memory, f.path, old))
 	f.removeIndexFiles(f.memory, "manifest-tail", "min-marker-", "opened-", "file-list", "stopped-")
 	(&stampFixture{hostFixture: f.hostFixture}).requireCopy(true)
 }

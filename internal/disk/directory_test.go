@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 )
 
@@ -57,7 +58,7 @@ func TestVerifyDirectoriesFindsEmptiedDirectoryAtOnce(t *testing.T) {
 	f.openHost()
 	f.startVoting()
 	emptied := f.getDisk()
-	f.requireSuccess(os.Rename(filepath.Join(emptied.path, indexDirectory), filepath.Join(root, "moved")))
+	f.requireSuccess(os.Rename(filepath.Join(emptied.path, identity.IndexDirectory), filepath.Join(root, "moved")))
 	f.host.VerifyDirectories()
 	requireEqual(t, "the emptied disk is offline", emptied.Context().Err() != nil, true)
 	f.requireSuccess(f.host.GetStatus()[1].Err)
@@ -93,7 +94,7 @@ func TestForeignDirectoriesAreRefusedAndUnchanged(t *testing.T) {
 		"belongs to another node": func(f *hostFixture) {
 			f.requireSuccess(Format(f.options.FS, "/disk", testClusterID, layout.DiskID{Index: 2}))
 		},
-		"format version 6":        func(f *hostFixture) { f.writeFile("/disk/"+identityFile, []byte(`{"format_version": 6}`)) },
+		"format version 6":        func(f *hostFixture) { f.writeFile("/disk/"+identity.FileName, []byte(`{"format_version": 6}`)) },
 		`it contains "notes.txt"`: func(f *hostFixture) { f.writeFile("/disk/notes.txt", nil) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -106,7 +107,7 @@ func TestForeignDirectoriesAreRefusedAndUnchanged(t *testing.T) {
 			f.openHost()
 			time.Sleep(time.Minute)
 			err := f.host.GetStatus()[0].Err
-			if f.requireError(err, ErrRefused); !strings.Contains(err.Error(), expectedMessage) {
+			if f.requireError(err, identity.ErrRefused); !strings.Contains(err.Error(), expectedMessage) {
 				t.Fatalf("expected %q in the error, actual %q", expectedMessage, err)
 			}
 			if Format(memory, "/disk", testClusterID, layout.DiskID{}) == nil {
@@ -120,7 +121,7 @@ func TestForeignDirectoriesAreRefusedAndUnchanged(t *testing.T) {
 func TestDamagedIdentityIsRepairedFromItsBackup(t *testing.T) {
 	f := newHostFixture(t, vfs.NewMem(), "/disk")
 	f.requireError(Format(f.options.FS, "/disk", testClusterID, layout.DiskID{}), fs.ErrExist)
-	path := "/disk/" + identityFile
+	path := "/disk/" + identity.FileName
 	intact := f.readFile(path)
 	for offset := 0; offset < len(intact); offset += 3 {
 		damaged := bytes.Clone(intact)
@@ -129,9 +130,9 @@ func TestDamagedIdentityIsRepairedFromItsBackup(t *testing.T) {
 		f.openHost()
 		requireEqual(t, "WasComplete", f.getDisk().GetState().WasComplete, true)
 		f.closeHost()
-		repaired, err := readIdentity(f.options.FS, path)
+		repaired, err := identity.Read(f.options.FS, path)
 		f.requireSuccess(err)
-		requireEqual(t, "identity", repaired, newIdentity(testClusterID, layout.DiskID{}))
+		requireEqual(t, "identity", repaired, identity.New(testClusterID, layout.DiskID{}))
 	}
 }
 
@@ -149,13 +150,13 @@ func TestDiscardedIndexIsKeptUntilTheDiskIsHealed(t *testing.T) {
 		f.startVoting()
 		f.writeBack(written, 1)
 		time.Sleep(time.Minute)
-		_, err := memory.Stat("/disk/" + quarantineDirectory)
+		_, err := memory.Stat("/disk/" + identity.QuarantineDirectory)
 		f.requireSuccess(err)
 
 		requireEqual(t, "missing segments", len(mustCall(f, diskapi.StorePayload, written.newPrepare(diskapi.Segment{Size: 4})).MissingSegments), 0)
 		time.Sleep(time.Minute)
 		requireEqual(t, "segment", f.readSegment(written, 0), "data")
-		_, err = memory.Stat("/disk/" + quarantineDirectory)
+		_, err = memory.Stat("/disk/" + identity.QuarantineDirectory)
 		f.requireError(err, fs.ErrNotExist)
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
@@ -149,7 +150,7 @@ func TestOnlyAPersistentReadErrorDiscardsTheIndex(t *testing.T) {
 			var remainingCount atomic.Int64
 			remainingCount.Store(failureCount)
 			f.options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				_, quarantineErr := memory.Stat("/disk/" + quarantineDirectory)
+				_, quarantineErr := memory.Stat("/disk/" + identity.QuarantineDirectory)
 				isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
 				if isRead && quarantineErr != nil && strings.HasSuffix(operation.Path, tableSuffix) && remainingCount.Add(-1) >= 0 {
 					return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}

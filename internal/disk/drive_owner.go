@@ -9,11 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 )
 
 // The root directories of all added nodes have the same identities, so an empty file names the node of each.
 
-const ownerFilePrefix = entryPrefix + "node-"
+const ownerFilePrefix = identity.EntryPrefix + "node-"
 
 func (h *Host) getOwnerFileName() string { return fmt.Sprint(ownerFilePrefix, h.options.Node) }
 
@@ -48,13 +49,13 @@ func (h *Host) checkOwner(root *directory) (needsOwnerFile bool, err error) {
 }
 
 func newForeignDriveError(root *directory, entryName string) error {
-	return fmt.Errorf("%w: %s holds %s, and so belongs to another node", ErrRefused, root.path, entryName)
+	return fmt.Errorf("%w: %s holds %s, and so belongs to another node", identity.ErrRefused, root.path, entryName)
 }
 
 // recordOwner writes the owner file if that is due. It ends the boot of a drive that the table has shown to be another node's since the open.
 func (h *Host) recordOwner(root *Disk) error {
 	needsOwnerFile, err := h.checkOwner(root.directory)
-	if errors.Is(err, ErrRefused) {
+	if errors.Is(err, identity.ErrRefused) {
 		root.Reopen(err)
 	}
 	if !needsOwnerFile || h.options.isDryRun || root.verifyDirectory() != nil {

@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 )
 
 // A recovery reports its loss before it changes anything. For a faulted disk it reads a dry-run disk: the boot that would
@@ -135,7 +136,7 @@ func (h *Host) openDryRunDisk(id layout.DiskID) error {
 	entry := h.dryRunDisks.acquire(id)
 	defer entry.release()
 	if entry.host.Load() == nil {
-		overlay, err := drive.NewOverlay(h.options.FS, faulted.path, []string{identityFile, identityBackupFile, indexDirectory, quarantineDirectory}, shardDirectory)
+		overlay, err := drive.NewOverlay(h.options.FS, faulted.path, []string{identity.FileName, identity.BackupFileName, identity.IndexDirectory, identity.QuarantineDirectory}, identity.ShardDirectory)
 		if err = errors.Join(err, h.ctx.Err()); err != nil {
 			return fmt.Errorf("%w: %s: %v", diskapi.ErrOffline, id, err)
 		}

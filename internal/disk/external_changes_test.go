@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -40,7 +41,7 @@ func TestDeletedIdentityFilesAreWrittenAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		stored := f.write("a", record.KindObject, 1)
-		f.requireSuccess(errors.Join(memory.Remove("/disk/"+identityFile), memory.Remove("/disk/"+identityBackupFile)))
+		f.requireSuccess(errors.Join(memory.Remove("/disk/"+identity.FileName), memory.Remove("/disk/"+identity.BackupFileName)))
 		time.Sleep(10 * time.Second)
 		f.restart()
 		f.requireStored(stored)
@@ -56,7 +57,7 @@ func TestCopyOverARunningDiskEndsItsBoot(t *testing.T) {
 	f.openHost()
 	f.startVoting()
 	overwritten, contents := f.getDisk(), map[string][]byte{}
-	for _, name := range append(f.listIndexFiles("journal"), filepath.Join(path, identityFile)) {
+	for _, name := range append(f.listIndexFiles("journal"), filepath.Join(path, identity.FileName)) {
 		content, err := os.ReadFile(name)
 		f.requireSuccess(err)
 		contents[name] = content

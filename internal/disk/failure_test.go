@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -163,7 +164,7 @@ func TestDamagedIndexIsWholeOrBlank(t *testing.T) {
 		}
 	}
 	original.closeHost()
-	names, err := memory.List("/disk/" + indexDirectory)
+	names, err := memory.List("/disk/" + identity.IndexDirectory)
 	original.requireSuccess(err)
 	damages := map[string]func([]byte, int) []byte{
 		"flip":     func(content []byte, offset int) []byte { content[offset] ^= 4; return content },
@@ -177,7 +178,7 @@ func TestDamagedIndexIsWholeOrBlank(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					f := &hostFixture{TB: t, options: original.options}
 					f.options.FS = memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
-					path := "/disk/" + indexDirectory + "/" + name
+					path := "/disk/" + identity.IndexDirectory + "/" + name
 					if content := f.readFile(path); damage == nil {
 						f.requireSuccess(f.options.FS.Remove(path))
 					} else if len(content) > 0 {

@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -36,7 +37,7 @@ func TestNewDriveIsOpenedInPlaceOfAHungOne(t *testing.T) {
 		requireEqual(t, "the subdirectory's slot is abandoned", f.host.subdirectories.list()[subdirectoryID], nil)
 		f.startVoting()
 		f.requireStored(f.write("a", record.KindObject, 1))
-		if err := hung.fileSystem.Remove(filepath.Join(path, identityFile)); err == nil {
+		if err := hung.fileSystem.Remove(filepath.Join(path, identity.FileName)); err == nil {
 			t.Error("the boot of the hung drive removed a file of the new one")
 		}
 		f.closeHost()

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 )
 
@@ -17,7 +18,7 @@ func TestSyncOfAShardFileMayBeSlowButNotEndless(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		resumed := make(chan struct{})
 		f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, shardDirectory) && strings.HasSuffix(operation.Path, "-0") {
+			if operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, identity.ShardDirectory) && strings.HasSuffix(operation.Path, "-0") {
 				<-resumed
 			}
 			return nil

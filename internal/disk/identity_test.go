@@ -8,13 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
 
 func (f *hostFixture) damageIdentityFiles(memory *vfs.MemFS) {
 	f.closeHost()
-	for _, name := range []string{identityFile, identityBackupFile} {
+	for _, name := range []string{identity.FileName, identity.BackupFileName} {
 		f.requireSuccess(damagefs.New(memory).Apply(damagefs.FlipBit, "/disk/"+name, 0, 1))
 	}
 }
@@ -28,7 +29,7 @@ func TestDamagedIdentityFilesAreRestoredFromTheIndex(t *testing.T) {
 		f.requireError(Format(memory, "/disk", testClusterID, layout.DiskID{}), fs.ErrExist)
 		f.options.ClusterID = [16]byte{9}
 		f.openHost()
-		f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+		f.requireError(f.host.GetStatus()[0].Err, identity.ErrRefused)
 		f.closeHost()
 		f.options.ClusterID = testClusterID
 		f.openHost()

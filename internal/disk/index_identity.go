@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,21 +19,21 @@ import (
 // This file identifies a directory that has lost both identity files. The protocol state in its index names the disk too.
 
 // readIndexIdentity returns the identity of the index in path, or nil if there is no index. It changes nothing.
-func readIndexIdentity(fileSystem vfs.FS, path string, clusterID [16]byte) (*identity, error) {
-	indexPath := fileSystem.PathJoin(path, indexDirectory)
+func readIndexIdentity(fileSystem vfs.FS, path string, clusterID [16]byte) (*identity.Identity, error) {
+	indexPath := fileSystem.PathJoin(path, identity.IndexDirectory)
 	if _, err := fileSystem.Stat(indexPath); err != nil {
 		return nil, drive.IgnoreNotExist(err)
 	}
 	state, err := readFlushedState(fileSystem, indexPath)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%s has no %s, and its index is of unknown origin: %w", path, identityFile, err)
+		return nil, fmt.Errorf("%s has no %s, and its index is of unknown origin: %w", path, identity.FileName, err)
 	case state.ClusterID != clusterID:
-		return nil, fmt.Errorf("%w: %s has the index of a disk of cluster %x, not of this cluster %x", ErrRefused, path, state.ClusterID, clusterID)
-	case state.FormatVersion > FormatVersion:
-		return nil, fmt.Errorf("%w: %s has disk format version %d, and this program supports versions up to %d", ErrRefused, indexPath, state.FormatVersion, FormatVersion)
+		return nil, fmt.Errorf("%w: %s has the index of a disk of cluster %x, not of this cluster %x", identity.ErrRefused, path, state.ClusterID, clusterID)
+	case state.FormatVersion > identity.FormatVersion:
+		return nil, fmt.Errorf("%w: %s has disk format version %d, and this program supports versions up to %d", identity.ErrRefused, indexPath, state.FormatVersion, identity.FormatVersion)
 	}
-	found := newIdentity(clusterID, state.Disk)
+	found := identity.New(clusterID, state.Disk)
 	found.FormatVersion = max(state.FormatVersion, 1)
 	return &found, nil
 }
@@ -68,7 +69,7 @@ func readFlushedValue(fileSystem vfs.FS, indexPath string, key []byte, decode fu
 
 // wasIndexOpened is false only if path has no index, or the unused one of an interrupted Format.
 func wasIndexOpened(fileSystem vfs.FS, path string) bool {
-	indexPath := fileSystem.PathJoin(path, indexDirectory)
+	indexPath := fileSystem.PathJoin(path, identity.IndexDirectory)
 	names, err := fileSystem.List(indexPath)
 	if err != nil {
 		return drive.IgnoreNotExist(err) != nil

@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -201,7 +202,7 @@ func TestMarkerTimesShowABackupOfAnEarlierReleaseOverItsOriginal(t *testing.T) {
 		creations []creation
 		expected  error
 	}{
-		"extracted over its original":   {[]creation{{lastName, false}, {earlierName, true}}, ErrRefused},
+		"extracted over its original":   {[]creation{{lastName, false}, {earlierName, true}}, identity.ErrRefused},
 		"a crash":                       {[]creation{{earlierName, false}, {lastName, false}}, nil},
 		"a crash after a restore":       {[]creation{{earlierName, true}, {lastName, false}}, nil},
 		"refreshed in place":            {[]creation{{lastName, true}, {earlierName, true}}, nil},
@@ -209,7 +210,7 @@ func TestMarkerTimesShowABackupOfAnEarlierReleaseOverItsOriginal(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, directory := &hostFixture{TB: t}, t.TempDir()
-			indexPath := filepath.Join(directory, indexDirectory)
+			indexPath := filepath.Join(directory, identity.IndexDirectory)
 			f.requireSuccess(os.Mkdir(indexPath, drive.DirectoryMode))
 			var previous fileTimes
 			for _, created := range testCase.creations {
@@ -228,7 +229,7 @@ func TestMarkerTimesShowABackupOfAnEarlierReleaseOverItsOriginal(t *testing.T) {
 				f.requireSuccess(err)
 			}
 			for _, formatVersion := range []int{1, 2} {
-				f.requireError(checkIdentityVersion(vfs.Default, directory, &identity{FormatVersion: formatVersion}), testCase.expected)
+				f.requireError(checkIdentityVersion(vfs.Default, directory, &identity.Identity{FormatVersion: formatVersion}), testCase.expected)
 			}
 		})
 	}

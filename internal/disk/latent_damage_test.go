@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
@@ -21,11 +22,11 @@ func TestScrubFindsADamagedManifest(t *testing.T) {
 	}
 	f.countKeys(keyspace.Record)
 	requireEqual(t, "damage of an intact index", verifyIndex(), "")
-	names, err := memory.List("/disk/" + indexDirectory)
+	names, err := memory.List("/disk/" + identity.IndexDirectory)
 	f.requireSuccess(err)
 	for _, name := range names {
 		if strings.HasPrefix(name, manifestPrefix) {
-			f.requireSuccess(damagefs.New(memory).Apply(damagefs.FlipBit, "/disk/"+indexDirectory+"/"+name, 10, 1))
+			f.requireSuccess(damagefs.New(memory).Apply(damagefs.FlipBit, "/disk/"+identity.IndexDirectory+"/"+name, 10, 1))
 		}
 	}
 	if damage := verifyIndex(); !strings.Contains(damage, manifestPrefix) {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -27,7 +28,7 @@ func (f *hostFixture) measureTables(space keyspace.Prefix) uint64 {
 
 // listIndexFiles returns the paths of the first disk's index files whose names contain part.
 func (f *hostFixture) listIndexFiles(part string) (paths []string) {
-	directory := f.options.FS.PathJoin(f.options.Paths[0], indexDirectory)
+	directory := f.options.FS.PathJoin(f.options.Paths[0], identity.IndexDirectory)
 	names, err := f.options.FS.List(directory)
 	f.requireSuccess(err)
 	for _, name := range names {

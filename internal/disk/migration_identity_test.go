@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -20,17 +21,17 @@ import (
 const lastReleasedVersion = 4
 
 func (f *hostFixture) setIdentityVersion(fileSystem vfs.FS, formatVersion int) {
-	old := newIdentity(f.options.ClusterID, layout.DiskID{})
+	old := identity.New(f.options.ClusterID, layout.DiskID{})
 	old.FormatVersion = formatVersion
-	old.Checksum = old.computeChecksum()
-	f.requireSuccess(writeIdentity(fileSystem, "/disk", old))
+	old.Checksum = old.ComputeChecksum()
+	f.requireSuccess(identity.Write(fileSystem, "/disk", old))
 }
 
 func (f *hostFixture) requireRefusalByEarlierReleases() {
 	f.Helper()
-	found, err := inspectDirectory(f.options.FS, "/disk", f.options.ClusterID)
+	found, err := identity.Inspect(f.options.FS, "/disk", f.options.ClusterID, readIndexIdentity)
 	f.requireSuccess(err)
-	requireEqual(f, "both identity files have a later version", found.hasBothCopies && found.identity.FormatVersion > lastReleasedVersion, true)
+	requireEqual(f, "both identity files have a later version", found.HasBothCopies && found.Identity.FormatVersion > lastReleasedVersion, true)
 }
 
 func TestEarlierReleasesRefuseAConvertedDisk(t *testing.T) {
@@ -77,7 +78,7 @@ func TestExhaustedDiskOfVersion3MigratesWithItsLastBallastFiles(t *testing.T) {
 	expected := openExhaustedDisk(memory.CrashClone(vfs.CrashCloneCfg{}), func(*hostFixture) {})
 	actual := openExhaustedDisk(cloneBeforeEachWrite(memory, survivors), func(f *hostFixture) {
 		limited := f.options.FS.(*damagefs.FS)
-		files := ballast{fileSystem: limited, directory: "/disk/" + ballastDirectory, fileSize: smallBallastSize}
+		files := ballast{fileSystem: limited, directory: "/disk/" + identity.BallastDirectory, fileSize: smallBallastSize}
 		f.requireSuccess(errors.Join(limited.RemoveAll(files.directory), limited.MkdirAll(files.directory, drive.DirectoryMode)))
 		_, err := files.refill(smallBallastCount/4, smallDriveBytes)
 		f.requireSuccess(errors.Join(err, limited.SetCapacity(smallDriveBytes, -smallDriveBytes)))
@@ -131,7 +132,7 @@ func TestDiskOfVersion3MigratesWithoutRoomInItsJournal(t *testing.T) {
 		f.requireError(err, diskapi.ErrFull)
 		f.closeHost()
 		f.openHost()
-		requireEqual(t, "format version of the index", f.getDisk().view.Load().state.FormatVersion, FormatVersion)
+		requireEqual(t, "format version of the index", f.getDisk().view.Load().state.FormatVersion, identity.FormatVersion)
 		f.requireRefusalByEarlierReleases()
 	})
 }

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 )
 
 // This file finds the space for a migration on a drive without a free byte.
@@ -18,48 +18,25 @@ import (
 // maxVersion1FlushBytes is more than the tables for the write-ahead logs of a version 1 index, and its new journal.
 const maxVersion1FlushBytes = 32 << 20
 
-// replaceIdentity is writeIdentity for a drive that may be full. previous may be nil.
-func replaceIdentity(fileSystem *drive.FS, path string, previous *identity, written identity) error {
+// replaceIdentity is identity.Write for a drive that may be full. previous may be nil.
+func replaceIdentity(fileSystem *drive.FS, path string, previous *identity.Identity, written identity.Identity) error {
 	space := newSpaceMonitor(fileSystem, path)
 	if previous != nil && previous.FormatVersion == 1 && space.isExhausted(maxVersion1FlushBytes) {
 		// The open that follows reports any other error.
-		if err := errors.Join(space.createBallastDirectory(), flushVersion1Logs(fileSystem, fileSystem.PathJoin(path, indexDirectory))); drive.IsOutOfSpace(err) {
+		if err := errors.Join(space.createBallastDirectory(), flushVersion1Logs(fileSystem, fileSystem.PathJoin(path, identity.IndexDirectory))); drive.IsOutOfSpace(err) {
 			return err
 		}
-	} else if err := writeIdentity(fileSystem, path, written); !drive.IsOutOfSpace(err) {
+	} else if err := identity.Write(fileSystem, path, written); !drive.IsOutOfSpace(err) {
 		return err
 	}
 	// The open that follows may need the last ballast files.
-	if previous != nil && overwriteIdentity(fileSystem, path, written) == nil {
+	if previous != nil && identity.Overwrite(fileSystem, path, written) == nil {
 		return nil
 	}
 	if err := space.refresh(minPayloadFileSize, 0); err != nil && !drive.IsOutOfSpace(err) {
 		return err
 	}
-	return writeIdentity(&indexFS{FS: fileSystem, space: space, files: map[string]*trackedFile{}}, path, written)
-}
-
-// overwriteIdentity writes both copies of the identity file in place, which takes no block or inode. It fails unless they
-// have the size of written, as in every version. One copy is synced before the other changes, so a torn write leaves one intact.
-func overwriteIdentity(fileSystem vfs.FS, path string, written identity) error {
-	content, err := written.encode()
-	if err != nil {
-		return err
-	}
-	for _, filePath := range listIdentityPaths(fileSystem, path) {
-		if info, err := fileSystem.Stat(filePath); err != nil || info.Size() != int64(len(content)) {
-			return cmp.Or(err, errDamagedIdentity)
-		}
-		file, err := fileSystem.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		_, err = file.WriteAt(content, 0)
-		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	return drive.SyncDirectory(fileSystem, path) // writeIdentity may have renamed the first copy.
+	return identity.Write(&indexFS{FS: fileSystem, space: space, files: map[string]*trackedFile{}}, path, written)
 }
 
 // flushVersion1Logs replaces the write-ahead logs of an index with tables, before the ballast or a compaction takes any space.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
@@ -23,7 +24,7 @@ import (
 func (f *hostFixture) extendVersion1Log(size int) {
 	options := newPebbleOptions(newGuardedFS(f.options.FS), slog.New(slog.DiscardHandler))
 	options.DisableWAL, options.MemTableSize = false, 16<<20
-	database, err := pebble.Open("/disk/"+indexDirectory, options)
+	database, err := pebble.Open("/disk/"+identity.IndexDirectory, options)
 	f.requireSuccess(err)
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, size)
 	_, _ = random.Read(value) // It never fails.
@@ -35,9 +36,9 @@ func TestDriveWithoutAFreeByteMigrates(t *testing.T) {
 	t.Parallel()
 	const totalBytes, spareBytes = 256 << 20, 4 << 20
 	for _, scenario := range []struct{ name, release, sparePath string }{
-		{"ballast", "0.1.0", ballastDirectory},
-		{"recycled log", "0.1.0", indexDirectory + "/000002.log"},
-		{"failed flush", "0.1.0", indexDirectory + "/000999.sst"},
+		{"ballast", "0.1.0", identity.BallastDirectory},
+		{"recycled log", "0.1.0", identity.IndexDirectory + "/000002.log"},
+		{"failed flush", "0.1.0", identity.IndexDirectory + "/000999.sst"},
 		{"nothing to free", "0.1.0", ""},
 		{"ballast of version 2", "0.2.0", ""},
 	} {

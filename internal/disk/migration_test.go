@@ -19,6 +19,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -36,7 +37,7 @@ func loadReleaseDisk(t *testing.T, release string, formatVersion int) (HostOptio
 	f.requireSuccess(errors.Join(err, os.CopyFS(directory, files)))
 	_, err = vfs.Clone(vfs.Default, memory, directory, "/disk", vfs.CloneSync)
 	f.requireSuccess(errors.Join(err, drive.SyncDirectory(memory, "/")))
-	found, err := readIdentity(memory, "/disk/"+identityFile)
+	found, err := identity.Read(memory, "/disk/"+identity.FileName)
 	f.requireSuccess(err)
 	requireEqual(t, "format version", found.FormatVersion, formatVersion)
 	_, err = hex.Decode(f.options.ClusterID[:], []byte(found.ClusterID))
@@ -97,11 +98,11 @@ func checkMigrationCrashes(t *testing.T, options HostOptions, original *vfs.MemF
 			f.openHost()
 			defer f.closeHost()
 			content = f.describeContent()
-			requireEqual(t, "format version of the index", f.getDisk().view.Load().state.FormatVersion, FormatVersion)
-			for _, name := range []string{identityFile, identityBackupFile} {
-				found, err := readIdentity(fileSystem, "/disk/"+name)
+			requireEqual(t, "format version of the index", f.getDisk().view.Load().state.FormatVersion, identity.FormatVersion)
+			for _, name := range []string{identity.FileName, identity.BackupFileName} {
+				found, err := identity.Read(fileSystem, "/disk/"+name)
 				f.requireSuccess(err)
-				requireEqual(t, "format version of "+name, found.FormatVersion, FormatVersion)
+				requireEqual(t, "format version of "+name, found.FormatVersion, identity.FormatVersion)
 			}
 		})
 		return content

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/keyspace"
 )
@@ -48,17 +49,17 @@ func isCopyMetadata(name string) bool {
 
 func newTwoCopiesError(path string) error {
 	return fmt.Errorf("%w: %s has the files of two copies of the disk; move its content elsewhere, and then restore the backup into the empty directory; "+
-		"if that was done, the backup itself kept the files of a replaced drive when it was refreshed", ErrRefused, path)
+		"if that was done, the backup itself kept the files of a replaced drive when it was refreshed", identity.ErrRefused, path)
 }
 
 // checkIdentityVersion fails if the index in path has a file of a later format than found. A conversion rewrites the identity before it creates that.
 // Versions 1 and 2 have no file that tells copies apart, so it also checks the times of their markers, and stamps an index with two as a copy.
-func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity) error {
+func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity.Identity) error {
 	laterPrefixByVersion := map[int]string{1: payloadFilePrefix, 2: manifestTailName}
 	if found == nil || laterPrefixByVersion[found.FormatVersion] == "" {
 		return nil
 	}
-	indexPath := fileSystem.PathJoin(path, indexDirectory)
+	indexPath := fileSystem.PathJoin(path, identity.IndexDirectory)
 	names, _ := fileSystem.List(indexPath) // The open reports this error.
 	if hasMarkerFromBackup(fileSystem, indexPath, names) || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, laterPrefixByVersion[found.FormatVersion]) }) {
 		return newTwoCopiesError(path)
@@ -97,7 +98,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 		return nil, newTwoCopiesError(d.path)
 	case hasTwoIndexes && tailErr != nil:
 		// A read error that lasts counts as damage.
-		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is unreadable: %w", ErrRefused, d.path, manifestTailName, tailErr)
+		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is unreadable: %w", identity.ErrRefused, d.path, manifestTailName, tailErr)
 	case tailName == "" && tailErr == nil && (hasTwoIndexes || len(markers) > 1 && len(openTimes) > 0 && !wasOpenedHere):
 		// Without a bound, a copy of a crashed disk looks the same. The disk is faulted until its set can heal it.
 		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing or damaged", keyspace.ErrCorrupt, d.path, manifestTailName)

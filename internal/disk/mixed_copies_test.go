@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
@@ -52,7 +53,7 @@ func TestBackupThatIsExtractedOverItsOriginalIsRefused(t *testing.T) {
 			copyTree(backup, memory)
 			f.openHost()
 			err := f.host.GetStatus()[0].Err
-			f.requireError(err, ErrRefused)
+			f.requireError(err, identity.ErrRefused)
 			requireEqual(t, "names the cause", strings.Contains(fmt.Sprint(err), "two copies"), true)
 
 			f.closeHost()
@@ -136,7 +137,7 @@ func (f *backupFixture) removeIndexFiles(fileSystem vfs.FS, prefixes ...string) 
 func (f *backupFixture) requireRefusal() {
 	for range 2 {
 		f.openHost()
-		f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+		f.requireError(f.host.GetStatus()[0].Err, identity.ErrRefused)
 		f.closeHost()
 	}
 }
@@ -197,10 +198,10 @@ func TestBackupOverOtherFilesIsRefused(t *testing.T) {
 			f.removeIndexFiles(f.memory, "min-marker-", "opened-", "file-list")
 		},
 		"the backup has version 2, and an earlier release has converted the disk": func(f *backupFixture) {
-			old := newIdentity(testClusterID, layout.DiskID{})
+			old := identity.New(testClusterID, layout.DiskID{})
 			old.FormatVersion = 2
-			old.Checksum = old.computeChecksum()
-			f.requireSuccess(writeIdentity(f.backup, f.path, old))
+			old.Checksum = old.ComputeChecksum()
+			f.requireSuccess(identity.Write(f.backup, f.path, old))
 			f.removeIndexFiles(f.backup, "manifest-tail")
 			f.copyTree(f.backup, f.memory)
 			f.removeIndexFiles(f.memory, "min-marker-", "opened-", "file-list")

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 )
 
@@ -85,7 +86,7 @@ type freeingFS struct {
 }
 
 func (f *freeingFS) Remove(path string) error {
-	if strings.Contains(path, shardDirectory) {
+	if strings.Contains(path, identity.ShardDirectory) {
 		time.Sleep(time.Millisecond)
 		f.removedCount.Add(1)
 	}

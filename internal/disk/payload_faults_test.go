@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
@@ -156,7 +157,7 @@ func checkDamagedInode(t *testing.T, losesIndex bool) {
 		if _, err := memory.Stat(operation.Path + "/payloads-000001.dat"); err == nil && operation.Kind == errorfs.OpRemoveAll {
 			return true
 		}
-		return isDamaged.Load() && strings.HasSuffix(operation.Path, "payloads-000001.dat") && losesIndex == strings.Contains(operation.Path, quarantineDirectory)
+		return isDamaged.Load() && strings.HasSuffix(operation.Path, "payloads-000001.dat") && losesIndex == strings.Contains(operation.Path, identity.QuarantineDirectory)
 	})
 	f.restart()
 	f.writeObjects(1, 2*minGarbageBytes)
@@ -206,7 +207,7 @@ func TestDistinctImitationsOfAHeaderLeaveSpaceForHealing(t *testing.T) {
 func TestDamageInAFileOfVersion1CostsOnlyItsBlock(t *testing.T) {
 	for _, suffix := range []string{tableSuffix, ".log"} {
 		f := newHostFixture(t, vfs.NewMem(), "/disk")
-		indexPath := "/disk/" + indexDirectory
+		indexPath := "/disk/" + identity.IndexDirectory
 		f.requireSuccess(f.options.FS.RemoveAll(indexPath))
 		database, err := pebble.Open(indexPath, &pebble.Options{FS: f.options.FS, Logger: pebbleLogger{}, FormatMajorVersion: pebble.FormatWALSyncChunks})
 		f.requireSuccess(err)
@@ -245,7 +246,7 @@ func TestInaccessibleShardFilesDoNotBlockTheEndOfAMove(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		f.closeHost()
 		for _, directory := range []string{"", fmt.Sprintf(subdirectoryFormat, 1, 0)} {
-			f.requireSuccess(memory.MkdirAll(memory.PathJoin("/disk", directory, shardDirectory, "ab", "inaccessible"), drive.DirectoryMode))
+			f.requireSuccess(memory.MkdirAll(memory.PathJoin("/disk", directory, identity.ShardDirectory, "ab", "inaccessible"), drive.DirectoryMode))
 		}
 		f.injectErrors(syscall.EACCES, func(operation errorfs.Op) bool { return strings.HasSuffix(operation.Path, "inaccessible") })
 		f.openHost()

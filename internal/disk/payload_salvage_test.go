@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -103,7 +104,7 @@ func TestSalvageSurvivesACrashAtEveryOperation(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := &hostFixture{TB: t, options: original.options}
 			f.options.FS = fileSystem
-			if _, err := fileSystem.Stat("/disk/" + indexDirectory); err == nil && losesIndex {
+			if _, err := fileSystem.Stat("/disk/" + identity.IndexDirectory); err == nil && losesIndex {
 				f.removeManifest()
 			}
 			f.openHost()

@@ -8,18 +8,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 )
 
 // quarantineIndex renames the index, if there is one. The next open takes over its payloads.
 func quarantineIndex(fileSystem vfs.FS, path string) error {
-	indexPath := fileSystem.PathJoin(path, indexDirectory)
+	indexPath := fileSystem.PathJoin(path, identity.IndexDirectory)
 	_, err := fileSystem.Stat(indexPath)
 	if err != nil {
 		return drive.IgnoreNotExist(err)
 	}
 	// An earlier quarantined index may still have payloads too, so this one moves into it.
 	for err == nil {
-		path = fileSystem.PathJoin(path, quarantineDirectory)
+		path = fileSystem.PathJoin(path, identity.QuarantineDirectory)
 		_, err = fileSystem.Stat(path)
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -37,7 +38,7 @@ type quarantinedFile struct {
 // trimQuarantine returns the files with payloads of the indexes that are quarantined in parent.
 // It deletes the other files if healing may need their space.
 func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ error) {
-	directory := d.fileSystem.PathJoin(parent, quarantineDirectory)
+	directory := d.fileSystem.PathJoin(parent, identity.QuarantineDirectory)
 	names, err := d.fileSystem.List(directory)
 	if err != nil {
 		if drive.IgnoreNotExist(err) != nil && drive.IsUnlistable(d.fileSystem, directory) {
@@ -117,7 +118,7 @@ func (d *Disk) adoptPayloadFiles(files []quarantinedFile) error {
 		return err
 	}
 	// Only the first quarantined index was ever complete.
-	directory := d.fileSystem.PathJoin(d.path, quarantineDirectory)
-	d.logFailedRemoval(d.fileSystem.RemoveAll(d.fileSystem.PathJoin(directory, quarantineDirectory)))
+	directory := d.fileSystem.PathJoin(d.path, identity.QuarantineDirectory)
+	d.logFailedRemoval(d.fileSystem.RemoveAll(d.fileSystem.PathJoin(directory, identity.QuarantineDirectory)))
 	return drive.SyncDirectory(d.fileSystem, directory)
 }

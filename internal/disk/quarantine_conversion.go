@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
@@ -66,7 +67,7 @@ func (d *Disk) readQuarantinedFile(file *quarantinedFile) ([]byte, error) {
 }
 
 func (d *Disk) replaceQuarantinedFile(replaced *quarantinedFile, content []byte) error {
-	temporaryPath := d.fileSystem.PathJoin(d.path, entryPrefix+"journal.tmp")
+	temporaryPath := d.fileSystem.PathJoin(d.path, identity.EntryPrefix+"journal.tmp")
 	file, err := d.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
@@ -258,7 +259,7 @@ func TestUnmountedDriveWithoutARecordStaysOffline(t *testing.T) {
 		}
 		f.openHost()
 		defer f.closeHost()
-		f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+		f.requireError(f.host.GetStatus()[0].Err, identity.ErrRefused)
 		mounttest.MountTmpfs(t, path, testVolumeBytes, 1024)
 		f.waitUntil("the disk is online", func() bool { return f.host.GetStatus()[0].Err == nil })
 	})
@@ -274,7 +275,7 @@ func TestDirectoryUnderAnUnmountedDriveIsNeitherFormattedNorOpened(t *testing.T)
 		if err := syscall.Mount(fstab, fstabPath, "", syscall.MS_BIND, ""); err != nil {
 			t.Skip(err)
 		}
-		f.requireError(Format(vfs.Default, filepath.Join(root, "other", "disk"), testClusterID, layout.DiskID{}), ErrRefused)
+		f.requireError(Format(vfs.Default, filepath.Join(root, "other", "disk"), testClusterID, layout.DiskID{}), identity.ErrRefused)
 
 		mounttest.MountTmpfs(t, path, testVolumeBytes, 1024)
 		f.openHost()
@@ -286,6 +287,6 @@ func TestDirectoryUnderAnUnmountedDriveIsNeitherFormattedNorOpened(t *testing.T)
 		f.closeHost()
 		mounttest.Unmount(t, path)
 		f.openHost()
-		f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+		f.requireError(f.host.GetStatus()[0].Err, identity.ErrRefused)
 	})
 }

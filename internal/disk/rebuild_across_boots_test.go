@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -19,7 +20,7 @@ func TestRebuildCountsOnlyTheWritesOfThisBoot(t *testing.T) {
 		written, previous := newWrite("a", record.KindObject, 1), f.getDisk()
 		f.writeBack(written, 1)
 		f.requireSuccess(f.tryWriteSegment(written, 0, 0, "da"))
-		f.requireSuccess(memory.RemoveAll("/disk/" + shardDirectory))
+		f.requireSuccess(memory.RemoveAll("/disk/" + identity.ShardDirectory))
 		previous.Reopen(fs.ErrInvalid)
 		f.waitForNextBoot(previous)
 

@@ -7,10 +7,11 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/identity"
 )
 
 // refusedSubdirectoryFormat takes the id and the Unix time. No node opens or deletes a directory of that name.
-const refusedSubdirectoryFormat = entryPrefix + "refused-set-%d-%d-%d"
+const refusedSubdirectoryFormat = identity.EntryPrefix + "refused-set-%d-%d-%d"
 
 // RenameRefusedSubdirectory frees the name of the subdirectory that was created for id, if that is offline because of
 // cause. Its content stays on the drive. The next OpenStoredDisk creates a blank directory.

@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 )
 
 // A subdirectory with a new index looks like the copy of a move, whose collector runs although it does not vote.
@@ -44,7 +45,7 @@ func TestSlowSalvageOfAMovedDiskKeepsItsPayloads(t *testing.T) {
 		f.requireSuccess(quarantineIndex(memory, moved.path))
 		const syncDelay = 10 * healthCheckInterval
 		f.options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpOpenDir && strings.HasSuffix(operation.Path, quarantineDirectory) {
+			if operation.Kind == errorfs.OpOpenDir && strings.HasSuffix(operation.Path, identity.QuarantineDirectory) {
 				time.Sleep(syncDelay)
 			}
 			return nil

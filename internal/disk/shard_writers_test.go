@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 )
 
@@ -31,7 +32,7 @@ type writebackFile struct {
 
 func (w *writebackFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := w.FS.OpenReadWrite(path, category, options...)
-	if err != nil || !strings.Contains(path, shardDirectory) {
+	if err != nil || !strings.Contains(path, identity.ShardDirectory) {
 		return file, err
 	}
 	w.openCount.Add(1)
@@ -91,7 +92,7 @@ func TestRebuildReplacesAnUnwritableShardFile(t *testing.T) {
 	for _, failingKind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileWriteAt} {
 		var isDamaged atomic.Bool
 		f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if !strings.Contains(operation.Path, shardDirectory) {
+			if !strings.Contains(operation.Path, identity.ShardDirectory) {
 				return nil
 			}
 			if operation.Kind == errorfs.OpRename {

@@ -14,7 +14,7 @@ type Status struct {
 	Path string
 	// ID is the disk that the directory holds or last held.
 	ID layout.DiskID
-	// Err says why the disk is offline, and is nil while it is online. It wraps ErrRefused if the directory
+	// Err says why the disk is offline, and is nil while it is online. It wraps identity.ErrRefused if the directory
 	// is not a disk of this node.
 	Err error
 	// Slowdown is the injected factor, or 1.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -86,7 +87,7 @@ func swapAndReplaceInOneStop(t *testing.T, wereSwapped bool, mountDelay time.Dur
 
 func TestBlankDriveWaitsForADriveThatReturnsToItsFirstPath(t *testing.T) {
 	t.Parallel()
-	if errBeforeMount, errAfterMount := swapAndReplaceInOneStop(t, true, 90*time.Second); !errors.Is(errBeforeMount, ErrRefused) || errAfterMount != nil {
+	if errBeforeMount, errAfterMount := swapAndReplaceInOneStop(t, true, 90*time.Second); !errors.Is(errBeforeMount, identity.ErrRefused) || errAfterMount != nil {
 		t.Errorf("expected a refusal that ends with the mount, actual %v before it and %v after it", errBeforeMount, errAfterMount)
 	}
 }

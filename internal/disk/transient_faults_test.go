@@ -17,6 +17,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -117,13 +118,13 @@ func TestIdentityIsRestoredFromTheIndex(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		stored := f.write("a", record.KindObject, 1)
 		f.closeHost()
-		for _, name := range []string{identityFile, identityBackupFile} {
+		for _, name := range []string{identity.FileName, identity.BackupFileName} {
 			f.requireSuccess(memory.Remove("/disk/" + name))
 		}
 		f.requireError(Format(memory, "/disk", testClusterID, layout.DiskID{}), fs.ErrExist)
 		f.options.ClusterID = [16]byte{9}
 		f.openHost()
-		f.requireError(f.host.GetStatus()[0].Err, ErrRefused)
+		f.requireError(f.host.GetStatus()[0].Err, identity.ErrRefused)
 		f.closeHost()
 		f.options.ClusterID = testClusterID
 		f.openHost()
@@ -133,7 +134,7 @@ func TestIdentityIsRestoredFromTheIndex(t *testing.T) {
 
 func TestInterruptedFormatCanBeRepeated(t *testing.T) {
 	f := newHostFixture(t, vfs.NewMem(), "/disk")
-	for _, name := range []string{identityFile, identityBackupFile} {
+	for _, name := range []string{identity.FileName, identity.BackupFileName} {
 		f.requireSuccess(f.options.FS.Remove("/disk/" + name))
 	}
 	f.requireSuccess(Format(f.options.FS, "/disk", testClusterID, layout.DiskID{}))
@@ -150,7 +151,7 @@ func TestMigrationSurvivesAFailedCreationOfPebblesLog(t *testing.T) {
 			return nil
 		}
 		for hasLog := true; hasLog && t.Context().Err() == nil; time.Sleep(time.Millisecond) {
-			names, _ := memory.List("/disk/" + indexDirectory) // An error ends the wait.
+			names, _ := memory.List("/disk/" + identity.IndexDirectory) // An error ends the wait.
 			hasLog = slices.ContainsFunc(names, isPebbleLog)
 		}
 		return syscall.EIO
@@ -169,7 +170,7 @@ func TestSalvageWaitsForATransientReadError(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			faultEnd := time.Now().Add(8 * time.Second)
 			f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == failingKind && strings.Contains(operation.Path, quarantineDirectory+"/") && time.Now().Before(faultEnd) {
+				if operation.Kind == failingKind && strings.Contains(operation.Path, identity.QuarantineDirectory+"/") && time.Now().Before(faultEnd) {
 					return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
 				}
 				return nil

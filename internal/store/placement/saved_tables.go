@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/system/timing"
 )
 
@@ -23,8 +24,8 @@ const (
 
 var (
 	// ErrOtherDirectory keeps a directory with a table of another lineage offline.
-	ErrOtherDirectory = fmt.Errorf("%w: it belongs to another incarnation or placement history of the cluster; if its set has a quorum without it, move its content elsewhere, and it is healed", disk.ErrRefused)
-	errFormerMachine  = fmt.Errorf("%w: the node has moved to another machine since this drive was in use; restart the node", disk.ErrRefused)
+	ErrOtherDirectory = fmt.Errorf("%w: it belongs to another incarnation or placement history of the cluster; if its set has a quorum without it, move its content elsewhere, and it is healed", identity.ErrRefused)
+	errFormerMachine  = fmt.Errorf("%w: the node has moved to another machine since this drive was in use; restart the node", identity.ErrRefused)
 	errLateFormat     = errors.New("it was formatted for a new cluster, but joins one that exists")
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
-	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 )
 
 const movedNode = 5
@@ -40,7 +40,7 @@ func TestLateDriveOfAFormerMachineStaysOffline(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		s.requireNoError(m.storage.Rename("/unmounted", m.paths[0]))
 		time.Sleep(20 * time.Second)
-		s.expectError(s.getProcess(movedNode).Disks.DescribeDrive(0).Err, disk.ErrRefused)
+		s.expectError(s.getProcess(movedNode).Disks.DescribeDrive(0).Err, identity.ErrRefused)
 
 		s.crashMachines(m)
 		s.dropHeldMessages()
@@ -200,7 +200,7 @@ func TestDriveThatMissedAMoveServesOnceTheNodeHasItsFirstHostAgain(t *testing.T)
 		s.requireNoError(m.storage.Rename("/unmounted", m.paths[1]))
 		s.startAll()
 		time.Sleep(20 * time.Second)
-		s.expectError(s.getProcess(movedNode).Disks.DescribeDrive(1).Err, disk.ErrRefused)
+		s.expectError(s.getProcess(movedNode).Disks.DescribeDrive(1).Err, identity.ErrRefused)
 		s.getProcess(movedNode).Tables.RecordHost(context.Background(), former)
 		time.Sleep(30 * time.Second)
 		s.requireNoError(s.getProcess(movedNode).Disks.DescribeDrive(1).Err)

@@ -17,8 +17,8 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
-	"shardwalk/internal/disk"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/heal"
@@ -281,7 +281,7 @@ func TestSupersededNodesStayOutOfServiceUntilTheyAreEmptied(t *testing.T) {
 
 		s.restore(s.machines[5], oldDrive)
 		time.Sleep(10 * time.Second)
-		s.expectError(s.getProcess(5).Disks.DescribeDisk(layout.DiskID{Set: 1}).Err, disk.ErrRefused)
+		s.expectError(s.getProcess(5).Disks.DescribeDisk(layout.DiskID{Set: 1}).Err, identity.ErrRefused)
 		s.emptyDisks(s.machines[5])
 		s.waitUntilReady(s.machines...)
 		s.crash(s.machines[6])
