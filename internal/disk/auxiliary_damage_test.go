@@ -17,6 +17,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -109,7 +110,7 @@ func TestDamagedAuxiliaryEntryDoesNotKeepADiskOffline(t *testing.T) {
 				f := newDamagedEntriesFixture(t, testCase.inodeNames, testCase.blockNames)
 				f.requireSuccess(f.checkStableBoot(2 * time.Minute))
 				requireEqual(t, "WasComplete", f.getDisk().GetState().WasComplete, testCase.keepsRecords)
-				requireEqual(t, "number of small ballast files", f.getDisk().space.smallBallast.countFiles(), smallBallastCount)
+				requireEqual(t, "number of small ballast files", f.getDisk().space.CountSmallFiles(), space.SmallBallastCount)
 				f.closeHost()
 				// No later start waits for what the quarantine has kept.
 				f.requireSuccess(f.checkStableBoot(time.Second))

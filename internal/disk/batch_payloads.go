@@ -8,6 +8,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -57,7 +58,7 @@ func (b *batch) setPayloadLocation(id record.WriteID, location payloadLocation) 
 // checkPayloadSpace returns diskapi.ErrFull while the payload log cannot take more.
 func (b *batch) checkPayloadSpace() error {
 	if b.isPayloadLogFull {
-		return convertSpaceError(syscall.ENOSPC)
+		return space.ConvertError(syscall.ENOSPC)
 	}
 	return nil
 }
@@ -80,7 +81,7 @@ func (b *batch) sealPayloads() (err error) {
 		b.addOperation(operationAppendPayloads, b.keyBuffer, log.buffer[uint64(len(log.buffer))-b.appendedBytes:])
 		b.appendedBytes, b.maxPayloadBytes = 0, 0
 	}
-	if err == nil && (len(log.buffer) >= payloadWriteSize || b.isHeartbeat || b.isPayloadLogFull || b.disk.space.isFull()) {
+	if err == nil && (len(log.buffer) >= payloadWriteSize || b.isHeartbeat || b.isPayloadLogFull || b.disk.space.IsFull()) {
 		err = log.flush()
 	}
 	if b.isPayloadLogFull = drive.IsOutOfSpace(err); b.isPayloadLogFull {

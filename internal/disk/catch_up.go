@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -29,8 +30,8 @@ func (h *Host) Inspect(id layout.DiskID) (*diskapi.Status, error) {
 
 func (d *Disk) inspectRecovery() *diskapi.Status {
 	status, refusedAt := d.view.Load().getHealingStatus(), d.lastSpaceRefusal.Load()
-	status.MissingPayloadBytes = int64(status.MissingPayloadCount) * d.space.meanMissingObjectSize.Load()
-	status.RefusesDeletes = d.space.refusesRecords.Load() || d.space.blocksReproposal() || refusedAt != nil && time.Since(*refusedAt) < time.Second
+	status.MissingPayloadBytes = int64(status.MissingPayloadCount) * d.meanMissingObjectSize.Load()
+	status.RefusesDeletes = d.refusesRecords.Load() || d.space.BlocksReproposal() || refusedAt != nil && time.Since(*refusedAt) < time.Second
 	return status
 }
 
@@ -147,8 +148,8 @@ func (h *Host) StoreCatchUpRecords(ctx context.Context, id layout.DiskID, bootID
 func (h *Host) storeCatchUpPart(ctx context.Context, id layout.DiskID, bootID uint64, changes []diskapi.Change, overwrites bool) error {
 	return h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
 		// The journal gets small ballast files until a quarter is left. Without one for the next start, the disk stays offline.
-		if b.isIndexFull && b.disk.space.smallBallast.countFiles() < smallBallastCount/2-1 {
-			return convertSpaceError(syscall.ENOSPC)
+		if b.isIndexFull && b.disk.space.CountSmallFiles() < space.SmallBallastCount/2-1 {
+			return space.ConvertError(syscall.ENOSPC)
 		}
 		for _, change := range changes {
 			// A source's change log may reach back to before it took over its parent's directory.

@@ -205,7 +205,7 @@ func (b *batch) expireOrphanMarks(through record.WriteID) {
 	}
 	// The next clean-up or purge removes the others.
 	remainingCount := len(b.orphanMarks)
-	if b.disk.space.hasLostReserve() {
+	if b.disk.space.HasLostReserve() {
 		remainingCount = maxSmallRemovalCount
 	}
 	for id := range b.orphanMarks {
@@ -276,7 +276,7 @@ func (d *Disk) listOrphans(request *diskapi.OrphansRequest) (*diskapi.OrphanMark
 		return nil
 	})
 	keepLowestIDs()
-	reply.MarkBudgetBytes = d.space.getMarkBudget()
+	reply.MarkBudgetBytes = d.space.GetMarkBudget(smallBatchSize)
 	return reply, err
 }
 

@@ -172,7 +172,7 @@ func (c ChildCopy) StoreWrites(ctx context.Context, writes []CopiedWrite) error 
 	if len(writes) == 0 {
 		return nil
 	}
-	if err := d.space.reserve(size); err != nil && !c.UsesReserve {
+	if err := d.space.Reserve(size); err != nil && !c.UsesReserve {
 		return err
 	}
 	return c.mutate(ctx, size, func(b *batch) (err error) {

@@ -41,8 +41,8 @@ func TestCleanStopKeepsTheBallastOfAFullDrive(t *testing.T) {
 	for _, fullDuration := range []time.Duration{0, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			f, limited := startSmallDriveFixture(t)
-			space, stored := f.getDisk().space, f.write("a", record.KindTombstone, 1)
-			countBallastFiles := func() int { return space.smallBallast.countFiles() + space.largeBallast.countFiles() }
+			monitor, stored := f.getDisk().space, f.write("a", record.KindTombstone, 1)
+			countBallastFiles := func() int { return monitor.CountSmallFiles() + monitor.CountLargeFiles() }
 			expectedCount := countBallastFiles()
 			f.requireSuccess(limited.SetCapacity(smallDriveBytes, 0))
 			time.Sleep(fullDuration)

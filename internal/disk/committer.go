@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -151,14 +152,14 @@ func (d *Disk) runCommitter(b *batch) {
 		d.host.finishCommit(tick)
 	}
 	// Without these marks, a stop is like a kill. The second is not worth any ballast.
-	if errors.Is(d.guard.getFailure(), errClosed) && b.journal.MarkEnd() == nil && !d.space.isExhausted(1) {
+	if errors.Is(d.guard.getFailure(), errClosed) && b.journal.MarkEnd() == nil && !d.space.IsExhausted(1) {
 		_ = b.journal.MarkStop()
 	}
 }
 
 // countBatchedMutations returns how many of mutations the next batch takes.
 func (d *Disk) countBatchedMutations(mutations []mutation) (count int) {
-	if !d.space.hasLostReserve() {
+	if !d.space.HasLostReserve() {
 		return len(mutations)
 	}
 	for size := 0; count < len(mutations); count++ {
@@ -260,7 +261,7 @@ func (b *batch) applyMutations(mutations []mutation) error {
 	if roomErr != nil && !isRefusal(roomErr) {
 		return roomErr
 	}
-	b.disk.space.refusesRecords.Store(roomErr != nil || b.isIndexFull)
+	b.disk.refusesRecords.Store(roomErr != nil || b.isIndexFull)
 	if roomErr == nil && b.hasDeferredState {
 		b.editState()
 		b.isIsolated, b.hasDeferredState = true, false
@@ -277,7 +278,7 @@ func (b *batch) applyMutations(mutations []mutation) error {
 		case roomErr != nil:
 			applied.refusal = roomErr
 		case b.isIndexFull && applied.size > 0:
-			applied.refusal = convertSpaceError(syscall.ENOSPC)
+			applied.refusal = space.ConvertError(syscall.ENOSPC)
 		default:
 			b.applyMutation(applied)
 		}

@@ -25,7 +25,7 @@ func (d *Disk) noteDeletionMarkers(iterator *pebble.Iterator, recordCount int, s
 // compactMarkedRange serves the last request. The next scan of another range repeats its request.
 func (d *Disk) compactMarkedRange() error {
 	marked := d.markedRange.Load()
-	if marked == nil || d.space.isFull() {
+	if marked == nil || d.space.IsFull() {
 		return nil
 	}
 	if err := d.acquire(); err != nil {

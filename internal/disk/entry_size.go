@@ -18,7 +18,7 @@ const (
 // splitItems returns one or more consecutive parts of items. Only a part of one item exceeds the size that d allows now.
 func splitItems[Item any](d *Disk, items []Item, getSize func(*Item) int) (parts [][]Item) {
 	limit := maxPartSize
-	if d.space.hasLostReserve() {
+	if d.space.HasLostReserve() {
 		limit = smallBatchSize
 	}
 	start, size := 0, 0

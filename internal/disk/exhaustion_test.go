@@ -10,6 +10,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/knownbug"
 	"shardwalk/internal/testkit/slowtest"
@@ -28,12 +29,12 @@ func TestNearlyEmptyFileSystemKeepsRoomForACompaction(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39})
 		time.Sleep(time.Second)
-		ballast := &f.getDisk().space.largeBallast
-		initialCount := ballast.countFiles()
-		f.write(newIncompressibleName(0, largeBallastSize), record.KindValue, 1)
+		monitor := f.getDisk().space
+		initialCount := monitor.CountLargeFiles()
+		f.write(newIncompressibleName(0, space.LargeBallastSize), record.KindValue, 1)
 		f.countKeys(keyspace.Record)
 		time.Sleep(time.Second)
-		requireEqual(t, "the ballast has grown by twice the record", ballast.countFiles() >= initialCount+2, true)
+		requireEqual(t, "the ballast has grown by twice the record", monitor.CountLargeFiles() >= initialCount+2, true)
 	})
 }
 

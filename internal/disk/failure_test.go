@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -223,7 +224,7 @@ func TestFullDiskRefusesOnlyPayloads(t *testing.T) {
 			time.Sleep(2 * healthCheckInterval)
 		}
 		setAvailable(1 << 30)
-		requireEqual(t, "AvailableBytes", f.host.GetStatus()[0].AvailableBytes, 1<<30-computeReserve(8<<30))
+		requireEqual(t, "AvailableBytes", f.host.GetStatus()[0].AvailableBytes, 1<<30-space.ComputeReserve(8<<30))
 		stored := f.write("a", record.KindObject, 1)
 		f.requireSuccess(f.tryWrite(newSizedWrite("large", 10, 100<<10)))
 		setAvailable(100 << 20)

@@ -29,7 +29,7 @@ func (d *Disk) computeFileListChecksum(lines string) uint64 {
 // writeFileList follows close.
 func (d *Disk) writeFileList() error {
 	names, err := d.fileSystem.List(d.getIndexPath())
-	if err = errors.Join(err, d.verifyDirectory()); err != nil || d.space.isExhausted(1) {
+	if err = errors.Join(err, d.verifyDirectory()); err != nil || d.space.IsExhausted(1) {
 		return err
 	}
 	lines := strings.Join(slices.Sorted(slices.Values(names)), "\n")

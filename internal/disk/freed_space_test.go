@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -43,8 +44,8 @@ func TestDeletesMakeRoomForClients(t *testing.T) {
 				missing.record.Size = 3 * int64(scenario.backlogBytes)
 				f.writeBack(missing, 2)
 				time.Sleep(2*time.Minute + time.Millisecond) // That is between two rounds of the collector.
-				f.requireSuccess(limited.SetCapacity(smallDriveBytes, int64(computeReserve(smallDriveBytes))+int64(scenario.backlogBytes)-16<<10))
-				f.getDisk().space.refreshUsage()
+				f.requireSuccess(limited.SetCapacity(smallDriveBytes, int64(space.ComputeReserve(smallDriveBytes))+int64(scenario.backlogBytes)-16<<10))
+				f.getDisk().space.RefreshUsage()
 				f.requireError(f.tryWrite(added), diskapi.ErrFull)
 				time.Sleep(time.Minute)
 				f.requireSuccess(f.tryWrite(added))

@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/space"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // log. It draws on the ballast when space runs out, and notices files that someone else deletes or truncates.
 type indexFS struct {
 	vfs.FS
-	space *spaceMonitor
+	space *space.Monitor
 	// verifyDirectory, once set, precedes each change of a directory entry: the path may lead to another disk by now.
 	verifyDirectory atomic.Pointer[func() error]
 
@@ -129,27 +130,20 @@ func (x *indexFS) getTableBytes() uint64 {
 	return x.tableBytes
 }
 
-// ballastShare is a ballast that a file may draw on, until keptCount of its files are left.
-type ballastShare struct {
-	*ballast
-	keptCount int
-}
-
-// selectBallast returns the shares of a file in order of preference. The payload collector frees more than it
-// writes, so the last large files are its own. A compaction can wait, and the last small files are for the next open.
-func (x *indexFS) selectBallast(name string, category vfs.DiskWriteCategory) []ballastShare {
-	small, large := ballastShare{&x.space.smallBallast, smallBallastCount / 2}, ballastShare{&x.space.largeBallast, int(x.space.collectorBallastCount.Load())}
+// selectBallast returns the shares of a file in order of preference.
+func (x *indexFS) selectBallast(name string, category vfs.DiskWriteCategory) []space.Share {
+	use := space.ForMetadata
 	switch {
 	case category == payloadWriteCategory:
-		return []ballastShare{{large.ballast, 0}, small}
+		use = space.ForPayloads
 	case category == journal.WriteCategory:
-		return []ballastShare{large, {small.ballast, smallBallastCount / 4}}
+		use = space.ForJournal
 	case category == compactionWriteCategory:
-		return []ballastShare{small, {large.ballast, large.keptCount + 1}}
+		use = space.ForCompaction
 	case strings.HasSuffix(name, tableSuffix):
-		return []ballastShare{small, large}
+		use = space.ForFlush
 	}
-	return []ballastShare{{small.ballast, 0}, {large.ballast, 0}}
+	return x.space.SelectBallast(use)
 }
 
 func (x *indexFS) openForWrite(name string, category vfs.DiskWriteCategory, open func(*indexFile) (vfs.File, error)) (_ vfs.File, err error) {
@@ -176,8 +170,8 @@ func (x *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		}
 		// A segment may be much smaller than a ballast file, so it takes one whole only if it must.
 		share := x.selectBallast(name, category)[0]
-		if x.space.isExhausted(share.fileSize) && (category != journal.WriteCategory || x.space.hasSuperuserDeficit()) {
-			if path, isTaken := share.takeFile(share.keptCount); isTaken {
+		if x.space.IsExhausted(share.GetFileSize()) && (category != journal.WriteCategory || x.space.HasSuperuserDeficit()) {
+			if path, isTaken := share.TakeFile(); isTaken {
 				return x.FS.ReuseForWrite(path, name, category)
 			}
 		}
@@ -223,7 +217,7 @@ func (x *indexFS) Remove(name string) error {
 	err := drive.RemoveFile(x.FS, name)
 	// What an open has taken from the ballast must return to it before a waiting flush takes the space.
 	if err == nil && isOpeningFile(x.PathBase(name)) {
-		x.space.restoreSmallBallast()
+		x.space.RestoreSmallBallast()
 	}
 	return drive.IgnoreNotExist(err)
 }
@@ -271,7 +265,7 @@ func (f *indexFile) releaseBallast() bool {
 		return true
 	}
 	for _, share := range f.owner.selectBallast(f.path, f.category) {
-		if path, isTaken := share.takeFile(share.keptCount); isTaken {
+		if path, isTaken := share.TakeFile(); isTaken {
 			return f.owner.FS.Remove(path) == nil
 		}
 	}
@@ -290,7 +284,7 @@ func writeAll(data []byte, write func(rest []byte) (int, error), makeSpace func(
 
 // makeSpace keeps the ballast if its blocks would go to the superuser.
 func (f *indexFile) makeSpace() bool {
-	return !f.owner.space.hasSuperuserDeficit() && f.releaseBallast()
+	return !f.owner.space.HasSuperuserDeficit() && f.releaseBallast()
 }
 
 func (f *indexFile) Write(data []byte) (int, error) { return writeAll(data, f.File.Write, f.makeSpace) }

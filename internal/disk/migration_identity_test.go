@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -78,10 +80,14 @@ func TestExhaustedDiskOfVersion3MigratesWithItsLastBallastFiles(t *testing.T) {
 	expected := openExhaustedDisk(memory.CrashClone(vfs.CrashCloneCfg{}), func(*hostFixture) {})
 	actual := openExhaustedDisk(cloneBeforeEachWrite(memory, survivors), func(f *hostFixture) {
 		limited := f.options.FS.(*damagefs.FS)
-		files := ballast{fileSystem: limited, directory: "/disk/" + identity.BallastDirectory, fileSize: smallBallastSize}
-		f.requireSuccess(errors.Join(limited.RemoveAll(files.directory), limited.MkdirAll(files.directory, drive.DirectoryMode)))
-		_, err := files.refill(smallBallastCount/4, smallDriveBytes)
-		f.requireSuccess(errors.Join(err, limited.SetCapacity(smallDriveBytes, -smallDriveBytes)))
+		directory := "/disk/" + identity.BallastDirectory
+		f.requireSuccess(errors.Join(limited.RemoveAll(directory), limited.MkdirAll(directory, drive.DirectoryMode)))
+		for number := range space.SmallBallastCount / 4 {
+			file, err := limited.OpenReadWrite(fmt.Sprintf("%s/%d-%d", directory, space.SmallBallastSize, number), vfs.WriteCategoryUnspecified)
+			f.requireSuccess(err)
+			f.requireSuccess(errors.Join(file.Preallocate(0, space.SmallBallastSize), file.Close()))
+		}
+		f.requireSuccess(limited.SetCapacity(smallDriveBytes, -smallDriveBytes))
 	})
 	requireEqual(t, "the content equals that with free space", actual == expected, true)
 	close(survivors)

@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/space"
 )
 
 // This file finds the space for a migration on a drive without a free byte.
@@ -20,10 +21,10 @@ const maxVersion1FlushBytes = 32 << 20
 
 // replaceIdentity is identity.Write for a drive that may be full. previous may be nil.
 func replaceIdentity(fileSystem *drive.FS, path string, previous *identity.Identity, written identity.Identity) error {
-	space := newSpaceMonitor(fileSystem, path)
-	if previous != nil && previous.FormatVersion == 1 && space.isExhausted(maxVersion1FlushBytes) {
+	monitor := space.NewMonitor(fileSystem, path)
+	if previous != nil && previous.FormatVersion == 1 && monitor.IsExhausted(maxVersion1FlushBytes) {
 		// The open that follows reports any other error.
-		if err := errors.Join(space.createBallastDirectory(), flushVersion1Logs(fileSystem, fileSystem.PathJoin(path, identity.IndexDirectory))); drive.IsOutOfSpace(err) {
+		if err := errors.Join(monitor.CreateBallastDirectory(), flushVersion1Logs(fileSystem, fileSystem.PathJoin(path, identity.IndexDirectory))); drive.IsOutOfSpace(err) {
 			return err
 		}
 	} else if err := identity.Write(fileSystem, path, written); !drive.IsOutOfSpace(err) {
@@ -33,10 +34,10 @@ func replaceIdentity(fileSystem *drive.FS, path string, previous *identity.Ident
 	if previous != nil && identity.Overwrite(fileSystem, path, written) == nil {
 		return nil
 	}
-	if err := space.refresh(minPayloadFileSize, 0); err != nil && !drive.IsOutOfSpace(err) {
+	if err := monitor.Refresh(minPayloadFileSize, 0); err != nil && !drive.IsOutOfSpace(err) {
 		return err
 	}
-	return identity.Write(&indexFS{FS: fileSystem, space: space, files: map[string]*trackedFile{}}, path, written)
+	return identity.Write(&indexFS{FS: fileSystem, space: monitor, files: map[string]*trackedFile{}}, path, written)
 }
 
 // flushVersion1Logs replaces the write-ahead logs of an index with tables, before the ballast or a compaction takes any space.

@@ -174,7 +174,7 @@ func (d *Disk) reclaimSpace(ctx context.Context) error {
 }
 
 // MeasureSpace reads the free space now, instead of at the next health check.
-func (d *Disk) MeasureSpace() { d.space.refreshUsage() }
+func (d *Disk) MeasureSpace() { d.space.RefreshUsage() }
 
 // reclaimIfDue runs the round that reclaimSpace waits for.
 func (c *payloadCollector) reclaimIfDue() error {

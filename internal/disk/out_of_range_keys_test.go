@@ -106,7 +106,7 @@ func TestDropOfOutOfRangeKeysMeasuresTheFreedSpace(t *testing.T) {
 		f.startVoting()
 		f.requireDropDeletesFiles(f.splitLargeObjects())
 		expected, _ := fileSystem.GetDiskUsage("")
-		requireEqual(t, "availableBytes", f.getChildDisk().space.usage.Load().AvailableBytes, expected.AvailBytes)
+		requireEqual(t, "availableBytes", f.getChildDisk().space.GetUsage().AvailableBytes, expected.AvailBytes)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -59,7 +60,7 @@ func (c *payloadCollector) computeGarbageLimit(logBytes uint64) uint64 {
 	if time.Since(c.seenAt) >= idleCollectionDelay {
 		limit = logBytes / 4
 	}
-	return min(max(limit, minGarbageBytes), uint64(max(c.disk.space.getClientBudget()-minUsableBytes, 0)))
+	return min(max(limit, minGarbageBytes), uint64(max(c.disk.space.GetClientBudget()-space.MinUsableBytes, 0)))
 }
 
 // computeGarbageStep returns the new garbage after which whole files may be free. It is higher while deletes go on,
@@ -74,13 +75,13 @@ func (c *payloadCollector) computeGarbageStep(logBytes uint64) uint64 {
 // needsSparseGarbage reports whether clients are about to be refused or are, and garbage would make room for them.
 // That justifies rewriting files for a small gain.
 func (c *payloadCollector) needsSparseGarbage(garbage uint64) bool {
-	budget := c.disk.space.getClientBudget()
+	budget := c.disk.space.GetClientBudget()
 	return -int64(garbage) < budget && budget < maxPayloadFileSize
 }
 
 // collectIfDue runs rounds while there is too much garbage, or enough new garbage that whole files may be free.
 func (c *payloadCollector) collectIfDue() error {
-	if c.disk.space.isFull() {
+	if c.disk.space.IsFull() {
 		if err := c.disk.removeQuarantinedIndex(); err != nil {
 			return err
 		}
@@ -98,7 +99,7 @@ func (c *payloadCollector) collectIfDue() error {
 		if !isOverLimit && !c.isEstimateStale(garbage, logBytes) && garbage < c.roundGarbage+c.computeGarbageStep(logBytes) {
 			return nil
 		}
-		if !isOverLimit && c.disk.options.Background != nil && time.Now().Before(c.nextOptionalRound) && c.disk.space.getClientBudget() > int64(logBytes) {
+		if !isOverLimit && c.disk.options.Background != nil && time.Now().Before(c.nextOptionalRound) && c.disk.space.GetClientBudget() > int64(logBytes) {
 			return nil
 		}
 		if err := c.runRound(garbage, limit); err != nil || c.isExhausted {
@@ -132,9 +133,9 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 		return err
 	}
 	c.lastRound, c.nextRound, c.nextOptionalRound = start, start.Add(8*time.Since(start)), start.Add(optionalRoundPauseFactor*time.Since(start))
-	active, relocationBytes := files[len(files)-1].payloadFile, d.space.getRelocationBytes()
+	active, relocationBytes := files[len(files)-1].payloadFile, d.space.GetRelocationBytes()
 	// While freed blocks go to the superuser, a round writes to a file from the ballast, or to one that the previous round emptied.
-	hasDeficit := d.space.hasSuperuserDeficit()
+	hasDeficit := d.space.HasSuperuserDeficit()
 	needsBallast := hasDeficit && (active.number != c.reused.number || active.size > 0)
 	if hasDeficit && !needsBallast {
 		relocationBytes = min(c.reused.size, d.payloads.getTargetFileSize()-1)
@@ -182,7 +183,7 @@ func (c *payloadCollector) removeFiles(victims map[uint64]fileUsage, reusesOne b
 			// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
 			_, err = d.waitForMutation(context.Background(), 0, func(b *batch) error {
 				c.reused = payloadFile{d.payloads.getActiveFile().number + 1, victim.size}
-				return convertSpaceError(b.rotatePayloadLog(number))
+				return space.ConvertError(b.rotatePayloadLog(number))
 			})
 		}
 		d.logFailedRemoval(d.indexFS.Remove(d.payloads.getPath(number)))
@@ -254,7 +255,7 @@ func (d *Disk) sealPayloadFile(number uint64) error {
 		if d.payloads.getActiveFile().number != number {
 			return nil
 		}
-		return convertSpaceError(b.rotatePayloadLog(0))
+		return space.ConvertError(b.rotatePayloadLog(0))
 	})
 	return err
 }

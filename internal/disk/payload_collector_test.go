@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -109,7 +110,7 @@ func TestDeletedMetadataIsFreedOnALargeDisk(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		availableBytes int64
 		delay          time.Duration
-	}{"idle": {smallDriveBytes / 2, 17 * time.Minute}, "full": {int64(computeReserve(smallDriveBytes)) - 16<<10, 5 * time.Second}} {
+	}{"idle": {smallDriveBytes / 2, 17 * time.Minute}, "full": {int64(space.ComputeReserve(smallDriveBytes)) - 16<<10, 5 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const objectCount = 200

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -16,14 +17,14 @@ const migrationStepBytes = 8 << 20
 // It pauses while the disk is short of space.
 func (d *Disk) migrateIndexedPayloads() error {
 	start, movedBytes := []byte{byte(keyspace.Payload)}, 0
-	hasSpace := func() bool { return d.space.getUsableBytes() > 4*migrationStepBytes }
+	hasSpace := func() bool { return d.space.GetUsableBytes() > 4*migrationStepBytes }
 	if d.view.Load().state.HasOnlyLoggedPayloads || !hasSpace() {
 		return nil
 	}
 	err := d.visitWriteIDs(keyspace.Payload, func(value []byte) bool { return !isLocation(value) }, func(ids []record.WriteID) (err error) {
 		for len(ids) > 0 && err == nil {
 			if !hasSpace() {
-				return convertSpaceError(syscall.ENOSPC)
+				return space.ConvertError(syscall.ENOSPC)
 			}
 			end := append(keyspace.Payload.EncodeWriteID(ids[len(ids)-1]), 0)
 			// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.

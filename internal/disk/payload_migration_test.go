@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -84,10 +85,10 @@ func TestPayloadMigrationIsNotRecordedWhileItLacksSpace(t *testing.T) {
 		f, limited := startSmallDriveFixture(t)
 		f.fillKeyspace(keyspace.Payload, 4<<20)
 		expected := f.readAllPayloads()
-		f.requireSuccess(limited.SetCapacity(smallDriveBytes, int64(computeReserve(smallDriveBytes))+3*migrationStepBytes))
+		f.requireSuccess(limited.SetCapacity(smallDriveBytes, int64(space.ComputeReserve(smallDriveBytes))+3*migrationStepBytes))
 		time.Sleep(5 * time.Second) // The ballast grows with the tables.
 		// The space runs out after the first steps.
-		f.requireSuccess(limited.SetCapacity(smallDriveBytes, int64(computeReserve(smallDriveBytes))+4*migrationStepBytes+1<<20))
+		f.requireSuccess(limited.SetCapacity(smallDriveBytes, int64(space.ComputeReserve(smallDriveBytes))+4*migrationStepBytes+1<<20))
 		time.Sleep(time.Minute)
 		requireEqual(t, "some payloads have moved", f.measureFiles("payloads") > 0, true)
 		f.restart()

@@ -7,6 +7,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -49,7 +50,7 @@ func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
 		var relocations []relocation
 		var size uint64
 		maxCount := maxRelocatedCount
-		if d.space.hasLostReserve() {
+		if d.space.HasLostReserve() {
 			maxCount = maxSmallRelocatedCount
 		}
 		err := d.scanLocations(start, func(id record.WriteID, location payloadLocation) bool {
@@ -112,7 +113,7 @@ func (b *batch) moveSyncedPayloads(relocations []relocation) error {
 	}
 	if err := log.flush(); err != nil {
 		log.truncateBuffer(bufferedSize)
-		return convertSpaceError(err)
+		return space.ConvertError(err)
 	}
 	var err error
 	if log.getActiveFile().size >= log.getTargetFileSize() {

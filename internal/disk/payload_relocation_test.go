@@ -56,7 +56,7 @@ func TestRelocationThatDoesNotFitLeavesTheDiskOnline(t *testing.T) {
 				writes := f.writeObjects(payloadCount, 10<<10)
 				err := f.relocateAllPayloads(func() {
 					f.requireSuccess(limited.SetCapacity(smallDriveBytes, -smallDriveBytes))
-					f.getDisk().space.refreshUsage()
+					f.getDisk().space.RefreshUsage()
 				})
 				f.requireError(err, diskapi.ErrFull)
 				f.requireSuccess(f.getDisk().guard.getFailure())

@@ -78,7 +78,7 @@ func (d *Disk) resumeSalvage() error {
 
 // runSalvage runs the remaining stages, and closes scanned after the first scan.
 func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
-	scan := payloadScan{disk: d, minAvailableBytes: d.space.refreshUsage().AvailableBytes / 2}
+	scan := payloadScan{disk: d, minAvailableBytes: d.space.RefreshUsage().AvailableBytes / 2}
 	if files := d.payloads.listFiles(); d.salvageStage.Load() == salvageScanning {
 		scan.files = files[:len(files)-1]
 		err = scan.scanFiles()
@@ -89,7 +89,7 @@ func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
 	for scannedAt := time.Now(); err == nil && d.host.waitForTick(d.guard.ctx.Done(), healthCheckInterval); {
 		current := d.view.Load()
 		// An unreadable file may have the last shards of an object. One with a wrong owner or mode is intact, so only repairs may take its space.
-		needsSpace := d.space.hasLostReserve() || d.space.isFull() && !errors.Is(scan.readErr, fs.ErrPermission)
+		needsSpace := d.space.HasLostReserve() || d.space.IsFull() && !errors.Is(scan.readErr, fs.ErrPermission)
 		keepsFiles := scan.readErr != nil && current.missingPayloadCount > 0 && !needsSpace
 		// By then the disk has every record and every prepare that can still win (I4).
 		if current.isVoting && !current.state.HasLostState && !keepsFiles {

@@ -54,7 +54,7 @@ func (s *payloadScan) scanFile(file payloadFile) (readErr, err error) {
 		content := make([]byte, min(scanWindowSize+maxFrameSize, file.size-offset))
 		readErr = cmp.Or(readErr, d.readIntactSectors(d.payloads.readers, file.number, content, offset))
 		found, scannedSize := d.findPayloads(content, min(scanWindowSize, uint64(len(content))), file.number, offset)
-		if last := len(found) - 1; last > 0 && d.space.refreshUsage().AvailableBytes < s.minAvailableBytes {
+		if last := len(found) - 1; last > 0 && d.space.RefreshUsage().AvailableBytes < s.minAvailableBytes {
 			lastFound := found[last] // Its distance is unknown.
 			found = append(slices.DeleteFunc(found[:last], func(candidate locatedPayload) bool {
 				return candidate.location.prefixSize == 0 && candidate.location.getSize() < minCandidateDistance

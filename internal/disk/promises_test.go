@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -55,7 +56,7 @@ func TestDiskThatAwaitsAPurgeAcceptsAReproposal(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
-		name := make([]byte, largeBallastSize)
+		name := make([]byte, space.LargeBallastSize)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(name) // It never fails.
 		f.write(string(name), record.KindValue, 2)
 		f.write("a", record.KindTombstone, 4)

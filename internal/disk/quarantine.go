@@ -71,7 +71,7 @@ func (d *Disk) trimQuarantine(parent string) (payloadFiles []quarantinedFile, _ 
 			otherPaths, otherBytes = append(otherPaths, path), otherBytes+file.size
 		}
 	}
-	if d.space.getUsableBytes() < 4*otherBytes {
+	if d.space.GetUsableBytes() < 4*otherBytes {
 		for _, path := range otherPaths {
 			err = errors.Join(err, d.fileSystem.Remove(path))
 		}

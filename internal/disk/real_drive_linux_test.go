@@ -20,6 +20,7 @@ import (
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -179,7 +180,7 @@ func TestFullDiskCompactsItsIndex(t *testing.T) {
 			})
 		}
 		d := f.getDisk()
-		f.waitUntil("the ballast covers a compaction", func() bool { return d.space.largeBallast.countFiles() >= 9 })
+		f.waitUntil("the ballast covers a compaction", func() bool { return d.space.CountLargeFiles() >= 9 })
 		fillVolume(f, path, testVolumeBytes)
 		for index, name := range names {
 			counter++
@@ -205,7 +206,7 @@ func TestDiskWithoutInodesIsFull(t *testing.T) {
 	t.Parallel()
 	runOnVolumes(t, 1280, func(f *hostFixture, fill func(int)) {
 		stored := f.writeUntilFull(17 << 10)
-		if usage := f.getDisk().space.usage.Load(); usage.AvailableBytes < 2*computeReserve(usage.TotalBytes) || usage.AvailableInodes == 0 {
+		if usage := f.getDisk().space.GetUsage(); usage.AvailableBytes < 2*space.ComputeReserve(usage.TotalBytes) || usage.AvailableInodes == 0 {
 			f.Fatalf("expected free bytes and only the reserved inodes, actual %+v", usage)
 		}
 		f.requireDeletesFreeSpace(stored, func() { fill(0) })

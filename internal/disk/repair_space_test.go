@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -46,19 +47,19 @@ func TestRepairsGetSpaceBeforeClients(t *testing.T) {
 			large.record.Size = 300 << 20
 			f.writeBack(large, 2)
 
-			setAvailable(computeReserve(totalBytes) + 150<<20)
+			setAvailable(space.ComputeReserve(totalBytes) + 150<<20)
 			f.requireSuccess(f.tryWriteSegment(added, 0, 0, "data"))
-			setAvailable(computeReserve(totalBytes) + 50<<20)
+			setAvailable(space.ComputeReserve(totalBytes) + 50<<20)
 			f.requireError(f.tryWriteSegment(added, 0, 0, "data"), diskapi.ErrFull)
 			f.requireError(f.tryWrite(added), diskapi.ErrFull)
 
 			setAvailable(1 << 20)
 			f.requireSuccess(f.tryRebuild(damaged, fileContent))
 			f.requireError(f.tryRebuild(missing, fileContent), diskapi.ErrFull)
-			setAvailable(computeReserve(totalBytes) / 2)
+			setAvailable(space.ComputeReserve(totalBytes) / 2)
 			f.requireSuccess(f.tryRebuild(missing, fileContent))
 
-			setAvailable(computeReserve(totalBytes) + 50<<20)
+			setAvailable(space.ComputeReserve(totalBytes) + 50<<20)
 			f.requireSuccess(f.tryWrite(added))
 		})
 	}
@@ -104,7 +105,7 @@ func TestRepairsWithoutAFreeByte(t *testing.T) {
 						f.requireSuccess(err)
 					}
 				}
-				requireEqual(t, "the collector has its ballast", f.getDisk().space.largeBallast.countFiles() > 0, true)
+				requireEqual(t, "the collector has its ballast", f.getDisk().space.CountLargeFiles() > 0, true)
 				for index := 0; index < len(writes); index += 2 {
 					f.write(fmt.Sprint(index), record.KindTombstone, uint64(2000+index))
 				}

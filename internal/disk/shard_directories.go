@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -106,7 +107,7 @@ func (s *shardStore) createDirectory(id record.WriteID) error {
 // containWriteError returns ErrFull for a lack of space, and takes the disk offline for any other error.
 // If the directory of write id is unusable, it first creates the generation of the next boot.
 func (s *shardStore) containWriteError(id record.WriteID, err error) error {
-	err = convertSpaceError(err)
+	err = space.ConvertError(err)
 	if err != nil && !isRefusal(err) && !s.isDirectoryUsable(id) {
 		s.createNextGeneration()
 	}

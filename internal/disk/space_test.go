@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -22,13 +23,13 @@ func TestSmallFileSystemAlwaysKeepsRoomForACompaction(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: 56 << 20})
 		time.Sleep(time.Second)
-		d, name := f.getDisk(), make([]byte, largeBallastSize)
-		initialCount := d.space.largeBallast.countFiles()
+		d, name := f.getDisk(), make([]byte, space.LargeBallastSize)
+		initialCount := d.space.CountLargeFiles()
 		_, _ = rand.NewChaCha8([32]byte{}).Read(name) // It never fails.
 		f.write(string(name), record.KindValue, 1)
 		f.countKeys(keyspace.Record)
 		time.Sleep(time.Second)
-		requireEqual(t, "the ballast has grown by twice the record", d.space.largeBallast.countFiles() >= initialCount+2, true)
+		requireEqual(t, "the ballast has grown by twice the record", d.space.CountLargeFiles() >= initialCount+2, true)
 	})
 }
 

@@ -53,10 +53,10 @@ func (h *Host) GetStatus() []Status {
 		if status.Err = d.guard.getFailure(); status.Err != nil {
 			continue
 		}
-		current, usage := d.view.Load(), d.space.usage.Load()
-		status.IsVoting, status.WasComplete, status.IsFull = current.isVoting, current.state.WasComplete, d.space.isFull()
+		current, usage := d.view.Load(), d.space.GetUsage()
+		status.IsVoting, status.WasComplete, status.IsFull = current.isVoting, current.state.WasComplete, d.space.IsFull()
 		status.ReadLatency, status.SyncLatency = d.readLatency.get(), d.syncLatency.get()
-		status.TotalBytes, status.AvailableBytes = usage.TotalBytes, min(d.space.getUsableBytes(), usage.AvailableBytes)
+		status.TotalBytes, status.AvailableBytes = usage.TotalBytes, min(d.space.GetUsableBytes(), usage.AvailableBytes)
 		status.FileSystem = d.lockInfo.DeviceID().String()
 		status.LiveRecords, status.Tombstones, status.MissingPayloads = current.liveRecords, current.tombstones, current.missingPayloadCount
 	}

@@ -8,6 +8,7 @@ import (
 
 	"shardwalk/internal/cluster/background"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
 
@@ -24,7 +25,7 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 	defer pacer.Finish()
 	var start []byte
 	for {
-		if !d.space.isFull() {
+		if !d.space.IsFull() {
 			deadline = deadline.Add(batchInterval)
 			pacer.YieldUntil(ctx, deadline)
 		}
@@ -37,7 +38,7 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 			if start = append(append(start[:0], key...), 0); !isHidden(d, d.view.Load(), key[8:]) {
 				keys, size = append(keys, record.Key(key[8:])), size+len(key)
 			}
-			return len(keys) < tombstonesPerBatch && (size < smallBatchSize || !d.space.hasLostReserve())
+			return len(keys) < tombstonesPerBatch && (size < smallBatchSize || !d.space.HasLostReserve())
 		})
 		if err != nil || len(keys) == 0 {
 			return droppedCount, err
@@ -60,7 +61,7 @@ func (d *Disk) dropTombstones(ctx context.Context, spread time.Duration) (int, e
 
 func (b *batch) dropTombstones(keys []record.Key) error {
 	if b.isIndexFull || b.awaitsCompaction(b.disk.droppedTombstones.Load()) {
-		return convertSpaceError(syscall.ENOSPC)
+		return space.ConvertError(syscall.ENOSPC)
 	}
 	for _, key := range keys {
 		current, err := b.getRecord(key)

@@ -1,4 +1,4 @@
-package disk
+package space
 
 import (
 	"time"
@@ -6,9 +6,9 @@ import (
 	"shardwalk/internal/disk/drive"
 )
 
-// minSteadyCheckCount health checks must find no growth of a deficit before it is repaid. A program that is still
+// MinSteadyCheckCount health checks must find no growth of a deficit before it is repaid. A program that is still
 // filling the file system would take the repayment, also one whose write ext4 is retrying.
-const minSteadyCheckCount = int(5 * time.Second / healthCheckInterval)
+const MinSteadyCheckCount = int(5 * time.Second / RefreshInterval)
 
 // deficitRepayment is the state of repaySuperuserDeficit.
 type deficitRepayment struct {
@@ -19,19 +19,19 @@ type deficitRepayment struct {
 	repaidBytes uint64
 }
 
-// hasSuperuserDeficit reports whether the superuser has used blocks that are reserved for it, so that freed ones
+// HasSuperuserDeficit reports whether the superuser has used blocks that are reserved for it, so that freed ones
 // do not become available. A disk that opened on an exhausted file system does not know the size of that reserve,
 // and frees one small ballast file to find out.
-func (m *spaceMonitor) hasSuperuserDeficit() bool {
-	usage := m.refreshUsage()
+func (m *Monitor) HasSuperuserDeficit() bool {
+	usage := m.RefreshUsage()
 	if superuserBytes := m.superuserBytes.Load(); superuserBytes > 0 {
-		return usage.HasOnlyReservedBlocks && usage.FreeBytes+smallBallastSize <= superuserBytes
+		return usage.HasOnlyReservedBlocks && usage.FreeBytes+SmallBallastSize <= superuserBytes
 	}
 	if usage.HasOnlyReservedBlocks && !m.isDeficitKnown.Load() {
-		if path, isTaken := m.smallBallast.takeFile(smallBallastCount / 2); isTaken {
+		if path, isTaken := m.smallBallast.takeFile(SmallBallastCount / 2); isTaken {
 			_ = m.fileSystem.Remove(path) // The file is adopted again at the next boot.
 		}
-		m.isDeficitKnown.Store(m.refreshUsage().HasOnlyReservedBlocks)
+		m.isDeficitKnown.Store(m.RefreshUsage().HasOnlyReservedBlocks)
 	}
 	return m.isDeficitKnown.Load()
 }
@@ -39,26 +39,26 @@ func (m *spaceMonitor) hasSuperuserDeficit() bool {
 // repaySuperuserDeficit frees ballast until freed blocks become available again. During a deficit, no table can exceed one
 // ballast file and a compaction frees nothing, so deletes soon fail. The superuser can take those blocks again, so all
 // repayments together get at most half of the spare ballast.
-func (m *spaceMonitor) repaySuperuserDeficit(usage drive.Usage) {
+func (m *Monitor) repaySuperuserDeficit(usage drive.Usage) {
 	state, superuserBytes := &m.repayment, m.superuserBytes.Load()
-	if !m.hasLostReserve() {
+	if !m.HasLostReserve() {
 		state.repaidBytes = 0
 	}
-	hasDeficit := usage.HasOnlyReservedBlocks && usage.FreeBytes+smallBallastSize <= superuserBytes
+	hasDeficit := usage.HasOnlyReservedBlocks && usage.FreeBytes+SmallBallastSize <= superuserBytes
 	if state.steadyCheckCount++; !hasDeficit || usage.FreeBytes < state.lastFreeBytes {
 		state.steadyCheckCount = 0
 	}
-	if state.lastFreeBytes = usage.FreeBytes; state.steadyCheckCount < minSteadyCheckCount {
+	if state.lastFreeBytes = usage.FreeBytes; state.steadyCheckCount < MinSteadyCheckCount {
 		return
 	}
-	fileCount := (superuserBytes-usage.FreeBytes)/largeBallastSize + 1
-	if state.repaidBytes+fileCount*largeBallastSize > (state.repaidBytes+m.getSpareBallastBytes())/2 {
+	fileCount := (superuserBytes-usage.FreeBytes)/LargeBallastSize + 1
+	if state.repaidBytes+fileCount*LargeBallastSize > (state.repaidBytes+m.GetSpareBallastBytes())/2 {
 		return
 	}
 	for range fileCount {
 		if path, isTaken := m.largeBallast.takeFile(int(m.collectorBallastCount.Load())); isTaken {
 			_ = m.fileSystem.Remove(path) // The file is adopted again at the next boot.
-			state.repaidBytes += largeBallastSize
+			state.repaidBytes += LargeBallastSize
 		}
 	}
 	state.steadyCheckCount = 0

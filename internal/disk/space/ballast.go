@@ -1,4 +1,4 @@
-package disk
+package space
 
 import (
 	"errors"
@@ -101,9 +101,56 @@ func (b *ballast) refill(targetCount int, spareBytes int64) (int64, error) {
 	return spareBytes, nil
 }
 
-// restoreSmallBallast gives the free space to the small ballast files that are kept for the next open.
-func (m *spaceMonitor) restoreSmallBallast() {
-	if m.smallBallast.countFiles() < smallBallastCount/2 && m.usage.Load().TotalBytes > 0 {
-		_, _ = m.smallBallast.refill(smallBallastCount/2, int64(m.refreshUsage().AvailableBytes)) // The next refresh reports a lasting error.
+// RestoreSmallBallast gives the free space to the small ballast files that are kept for the next open.
+func (m *Monitor) RestoreSmallBallast() {
+	if m.smallBallast.countFiles() < SmallBallastCount/2 && m.usage.Load().TotalBytes > 0 {
+		_, _ = m.smallBallast.refill(SmallBallastCount/2, int64(m.RefreshUsage().AvailableBytes)) // The next refresh reports a lasting error.
 	}
 }
+
+// Share is a ballast that a file may draw on, until keptCount of its files are left.
+type Share struct {
+	files     *ballast
+	keptCount int
+}
+
+// GetFileSize returns the size of each file.
+func (s Share) GetFileSize() int64 { return s.files.fileSize }
+
+// TakeFile returns the path of a file that now belongs to the caller, unless the share is used up.
+func (s Share) TakeFile() (path string, isTaken bool) { return s.files.takeFile(s.keptCount) }
+
+// Use is the kind of file that needs space.
+type Use int
+
+// The values of Use.
+const (
+	ForMetadata Use = iota
+	ForPayloads
+	ForJournal
+	ForCompaction
+	ForFlush
+)
+
+// SelectBallast returns the shares for use in order of preference. The payload collector frees more than it
+// writes, so the last large files are its own. A compaction can wait, and the last small files are for the next open.
+func (m *Monitor) SelectBallast(use Use) []Share {
+	small, large := Share{&m.smallBallast, SmallBallastCount / 2}, Share{&m.largeBallast, int(m.collectorBallastCount.Load())}
+	switch use {
+	case ForPayloads:
+		return []Share{{large.files, 0}, small}
+	case ForJournal:
+		return []Share{large, {small.files, SmallBallastCount / 4}}
+	case ForCompaction:
+		return []Share{small, {large.files, large.keptCount + 1}}
+	case ForFlush:
+		return []Share{small, large}
+	}
+	return []Share{{small.files, 0}, {large.files, 0}}
+}
+
+// CountSmallFiles returns the number of ballast files of SmallBallastSize.
+func (m *Monitor) CountSmallFiles() int { return m.smallBallast.countFiles() }
+
+// CountLargeFiles returns the number of ballast files of LargeBallastSize.
+func (m *Monitor) CountLargeFiles() int { return m.largeBallast.countFiles() }
