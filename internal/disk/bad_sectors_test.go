@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"shardwalk/internal/disk/badsector"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/record"
 )
@@ -34,7 +35,7 @@ func TestSalvageReadsASlowSectorOnlyInItsFirstScan(t *testing.T) {
 				return nil
 			}
 			failureCount++
-			time.Sleep(slowFailureThreshold)
+			time.Sleep(badsector.SlowFailureThreshold)
 			return syscall.EIO
 		}))
 		f, _ := startVotingFixture(t)
@@ -54,10 +55,10 @@ func TestSlowFailuresOutlastABootButNotTheirDrive(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, memory := startVotingFixture(t)
-		target := payloadRead{fileNumber: 1, byteRange: byteRange{0, 1}}
-		readTarget := func() error { return f.getDisk().directory.badSectors.runRead(target, func() error { return nil }) }
-		f.requireError(f.getDisk().directory.badSectors.runRead(target, func() error {
-			time.Sleep(slowFailureThreshold)
+		target := badsector.Read{FileNumber: 1, Start: 0, End: 1}
+		readTarget := func() error { return f.getDisk().directory.badSectors.RunRead(target, func() error { return nil }) }
+		f.requireError(f.getDisk().directory.badSectors.RunRead(target, func() error {
+			time.Sleep(badsector.SlowFailureThreshold)
 			return syscall.EIO
 		}), syscall.EIO)
 		f.getDisk().Reopen(syscall.EIO)
@@ -76,21 +77,21 @@ func TestSlowFailuresOutlastABootButNotTheirDrive(t *testing.T) {
 func TestConcurrentSlowFailuresKeepTheRereadDelay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var sectors badSectors
-		target := payloadRead{fileNumber: 1, byteRange: byteRange{0, 1}}
+		var sectors badsector.Table
+		target := badsector.Read{FileNumber: 1, Start: 0, End: 1}
 		for round, expected := range []error{nil, syscall.EIO} {
 			var reads sync.WaitGroup
 			for range 2 {
 				reads.Go(func() {
-					_ = sectors.runRead(target, func() error { // The last read shows the effect.
-						time.Sleep(slowFailureThreshold)
+					_ = sectors.RunRead(target, func() error { // The last read shows the effect.
+						time.Sleep(badsector.SlowFailureThreshold)
 						return syscall.EIO
 					})
 				})
 			}
 			reads.Wait()
-			sectors.markChecked(sectors.listUncheckedReads())
-			if actual := sectors.runRead(target, func() error { return nil }); !errors.Is(actual, expected) {
+			sectors.MarkChecked(sectors.ListUncheckedReads())
+			if actual := sectors.RunRead(target, func() error { return nil }); !errors.Is(actual, expected) {
 				t.Errorf("round %d: expected error %v, actual %v", round, expected, actual)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/disk/badsector"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/keyspace"
@@ -95,7 +96,7 @@ type payloadLog struct {
 	directory  string
 	frameSeed  uint32
 	readers    *fileCache
-	badSectors *badSectors
+	badSectors *badsector.Table
 	// file is the active file, of which syncedSize bytes are synced. It is nil until startBoot if there is no usable one.
 	file       vfs.File
 	syncedSize uint64
@@ -287,7 +288,7 @@ func (l *payloadLog) readInto(location payloadLocation, pooled *diskapi.Block) (
 		return payload, nil
 	}
 	offset := int64(location.offset)
-	err := l.badSectors.runRead(payloadRead{fileNumber: location.fileNumber, byteRange: byteRange{offset, offset + int64(len(content))}}, func() error {
+	err := l.badSectors.RunRead(badsector.Read{FileNumber: location.fileNumber, Start: offset, End: offset + int64(len(content))}, func() error {
 		return l.readers.readAt(location.fileNumber, content, offset)
 	})
 	l.mutex.Lock()

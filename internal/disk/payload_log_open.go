@@ -27,7 +27,7 @@ func (d *Disk) openPayloadLog(appends []payloadAppend) error {
 	for _, listed := range l.listFiles() {
 		if err := l.checkListedFile(listed); err != nil {
 			d.countReadError(err)
-			d.readFailures.add([]uint64{listed.number}, nil)
+			d.readFailures.Add([]uint64{listed.number}, nil)
 			_ = d.indexFS.beginChange(l.getPath(listed.number)) // No health check takes the disk offline for it.
 		}
 	}
@@ -88,7 +88,7 @@ func (d *Disk) restorePayloadTail() error {
 	offset := int64(l.writtenSize) - int64(tailSize)
 	if err := l.readers.readAt(l.activeNumber, sector[:tailSize], offset); err != nil {
 		d.countReadError(err)
-		d.readFailures.add([]uint64{l.activeNumber}, nil)
+		d.readFailures.Add([]uint64{l.activeNumber}, nil)
 	} else if slices.Equal(sector[:tailSize], l.tail) {
 		return nil
 	}

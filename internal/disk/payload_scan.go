@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"shardwalk/internal/disk/badsector"
 	"shardwalk/internal/disk/drive"
 )
 
@@ -73,7 +74,7 @@ func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []
 		if fileNumber == 0 {
 			return read()
 		}
-		return d.directory.badSectors.runRead(payloadRead{fileNumber: fileNumber, byteRange: byteRange{int64(offset), int64(offset) + int64(size)}}, read)
+		return d.directory.badSectors.RunRead(badsector.Read{FileNumber: fileNumber, Start: int64(offset), End: int64(offset) + int64(size)}, read)
 	}
 	err := runRead(len(content), func() error { return files.readAt(fileNumber, content, int64(offset)) })
 	if err == nil {

@@ -83,7 +83,7 @@ func TestReplacementThatDoesNotFitGivesWayToAnOverwrite(t *testing.T) {
 	f.startVoting()
 	written := newWrite("a", record.KindObject, 1)
 	f.requireSuccess(f.tryWriteLargeObject(written))
-	f.getDisk().directory.badSectors.setUnwritable(diskapi.SegmentID{WriteID: written.getID()}, true)
+	f.getDisk().directory.badSectors.SetUnwritable(diskapi.SegmentID{WriteID: written.getID()}, true)
 	f.requireError(f.tryRebuild(written, "DATA"), diskapi.ErrFull)
 	// Another block was in flight, and had chosen the staged file too.
 	f.getDisk().shards.pinAndWait(written.getID(), []diskapi.Segment{{Index: stagedIndexBit}})
