@@ -21,7 +21,7 @@ import (
 func TestSalvageReadsASlowSectorOnlyInItsFirstScan(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		memory, stored := vfs.NewMem(), bytes.Repeat([]byte{1}, 3*payloadSectorSize)
+		memory, stored := vfs.NewMem(), bytes.Repeat([]byte{1}, 3*drive.SectorSize)
 		created, err := memory.Create("file", vfs.WriteCategoryUnspecified)
 		if err == nil {
 			_, err = created.Write(bytes.Clone(stored))
@@ -39,12 +39,12 @@ func TestSalvageReadsASlowSectorOnlyInItsFirstScan(t *testing.T) {
 			return syscall.EIO
 		}))
 		f, _ := startVotingFixture(t)
-		files := newFileCache(1, func(uint64) (vfs.File, error) { return faulty.Open("file") })
-		defer files.close()
+		files := drive.NewFileCache(1, func(uint64) (vfs.File, error) { return faulty.Open("file") })
+		defer files.Close()
 		for scan := range 2 {
 			content := make([]byte, len(stored))
 			f.requireError(f.getDisk().readIntactSectors(files, 1000, content, 0), syscall.EIO)
-			if !bytes.Equal(content[payloadSectorSize:], stored[payloadSectorSize:]) || failureCount != 2 {
+			if !bytes.Equal(content[drive.SectorSize:], stored[drive.SectorSize:]) || failureCount != 2 {
 				t.Errorf("scan %d: expected the other sectors and 2 failures in all, actual failureCount=%d", scan, failureCount)
 			}
 		}

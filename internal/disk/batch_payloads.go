@@ -8,6 +8,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
@@ -45,13 +46,13 @@ func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) (er
 
 // setPayload appends a payload to the payload log, and stores its location.
 func (b *batch) setPayload(id record.WriteID, payload diskapi.Payload) {
-	location := b.disk.payloads.appendPayload(id, payload)
-	b.appendedBytes, b.maxPayloadBytes = b.appendedBytes+location.getSize(), max(b.maxPayloadBytes, location.getSize())
+	location := b.disk.payloads.AppendPayload(id, payload)
+	b.appendedBytes, b.maxPayloadBytes = b.appendedBytes+location.GetSize(), max(b.maxPayloadBytes, location.GetSize())
 	b.setPayloadLocation(id, location)
 }
 
-func (b *batch) setPayloadLocation(id record.WriteID, location payloadLocation) {
-	b.valueBuffer, b.changedPayloads = location.appendTo(b.valueBuffer[:0]), append(b.changedPayloads, id)
+func (b *batch) setPayloadLocation(id record.WriteID, location payloadlog.Location) {
+	b.valueBuffer, b.changedPayloads = location.AppendTo(b.valueBuffer[:0]), append(b.changedPayloads, id)
 	b.set(b.encodeWriteID(keyspace.Payload, id), b.valueBuffer)
 }
 
@@ -65,10 +66,10 @@ func (b *batch) checkPayloadSpace() error {
 
 // sealPayloads makes the batch's payloads durable no later than its journal entry.
 func (b *batch) sealPayloads() (err error) {
-	log := &b.disk.payloads
-	active := log.getActiveFile()
+	log := b.disk.payloads
+	active := log.GetActiveFile()
 	switch {
-	case b.appendedBytes > 0 && active.size >= log.getTargetFileSize():
+	case b.appendedBytes > 0 && active.Size >= log.GetTargetFileSize():
 		err = b.rotatePayloadLog(0)
 	case b.maxPayloadBytes >= minSyncedPayloadSize || b.appendedBytes >= minSyncedBatchSize:
 		err = b.syncPayloadLog()
@@ -77,12 +78,12 @@ func (b *batch) sealPayloads() (err error) {
 		return err
 	}
 	if b.appendedBytes > 0 {
-		b.keyBuffer = payloadLocation{fileNumber: active.number, offset: active.size - b.appendedBytes}.appendTo(b.keyBuffer[:0])
-		b.addOperation(operationAppendPayloads, b.keyBuffer, log.buffer[uint64(len(log.buffer))-b.appendedBytes:])
+		b.keyBuffer = payloadlog.Location{FileNumber: active.Number, Offset: active.Size - b.appendedBytes}.AppendTo(b.keyBuffer[:0])
+		b.addOperation(operationAppendPayloads, b.keyBuffer, log.GetBuffer()[uint64(len(log.GetBuffer()))-b.appendedBytes:])
 		b.appendedBytes, b.maxPayloadBytes = 0, 0
 	}
-	if err == nil && (len(log.buffer) >= payloadWriteSize || b.isHeartbeat || b.isPayloadLogFull || b.disk.space.IsFull()) {
-		err = log.flush()
+	if err == nil && (len(log.GetBuffer()) >= payloadlog.WriteSize || b.isHeartbeat || b.isPayloadLogFull || b.disk.space.IsFull()) {
+		err = log.Flush()
 	}
 	if b.isPayloadLogFull = drive.IsOutOfSpace(err); b.isPayloadLogFull {
 		return nil
@@ -92,28 +93,28 @@ func (b *batch) sealPayloads() (err error) {
 
 // syncPayloadLog makes the batch's payloads so far durable without the journal.
 func (b *batch) syncPayloadLog() error {
-	if err := b.disk.payloads.sync(); err != nil {
+	if err := b.disk.payloads.Sync(); err != nil {
 		return err
 	}
 	b.appendedBytes, b.maxPayloadBytes = 0, 0
-	if active := b.disk.payloads.getActiveFile(); active.number != 0 {
+	if active := b.disk.payloads.GetActiveFile(); active.Number != 0 {
 		// Until the next checkpoint an open gets the tail from the journal, so it need not fill the memtable.
-		b.addOperation(operationSet, active.encodeKey(), b.disk.payloads.encodeActiveValue())
-		_ = b.writes.Set(active.encodeKey(), active.encodeValue(), nil)
+		b.addOperation(operationSet, active.EncodeKey(), b.disk.payloads.EncodeActiveValue())
+		_ = b.writes.Set(active.EncodeKey(), active.EncodeValue(), nil)
 	}
 	return nil
 }
 
-// rotatePayloadLog seals the active file, and lists the next one. reusedNumber is that of payloadLog.rotate.
+// rotatePayloadLog seals the active file, and lists the next one. reusedNumber is that of payloadlog.Log.rotate.
 func (b *batch) rotatePayloadLog(reusedNumber uint64) error {
-	return b.rotatePayloadLogTo(b.disk.payloads.getActiveFile().number+1, reusedNumber)
+	return b.rotatePayloadLogTo(b.disk.payloads.GetActiveFile().Number+1, reusedNumber)
 }
 
 func (b *batch) rotatePayloadLogTo(number, reusedNumber uint64) error {
 	if err := b.syncPayloadLog(); err != nil {
 		return err
 	}
-	if err := b.disk.payloads.rotate(number, reusedNumber); err != nil {
+	if err := b.disk.payloads.Rotate(number, reusedNumber); err != nil {
 		return err
 	}
 	return b.syncPayloadLog()
@@ -121,7 +122,7 @@ func (b *batch) rotatePayloadLogTo(number, reusedNumber uint64) error {
 
 // estimatePayloadSize saves a lookup for each overwrite and delete. It omits metadata, which no record tells. The collector corrects the sum.
 func (b *batch) estimatePayloadSize(object *record.Record) uint64 {
-	const headerSize = maxFramePrefixSize + 32
+	const headerSize = payloadlog.MaxFramePrefixSize + 32
 	cluster := b.disk.options.Layout
 	if object.Size > diskapi.MaxInlineSize {
 		return headerSize
@@ -132,11 +133,11 @@ func (b *batch) estimatePayloadSize(object *record.Record) uint64 {
 // countGarbage precedes the drop or replacement of a payload whose record does not tell its size.
 func (b *batch) countGarbage(id record.WriteID) error {
 	value, err := b.get(b.encodeWriteID(keyspace.Payload, id))
-	if !isLocation(value) {
+	if !payloadlog.IsLocation(value) {
 		return err
 	}
-	location, err := decodeLocation(value)
-	b.garbageBytes += location.getSize()
+	location, err := payloadlog.DecodeLocation(value)
+	b.garbageBytes += location.GetSize()
 	return err
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/testkit/slowtest"
 )
 
@@ -76,7 +77,7 @@ func (s splitWriteFS) OpenReadWrite(name string, category vfs.DiskWriteCategory,
 }
 
 func splitPayloadWrites(file vfs.File, name string) vfs.File {
-	if file == nil || !strings.Contains(name, payloadFilePrefix) {
+	if file == nil || !strings.Contains(name, payloadlog.FilePrefix) {
 		return file
 	}
 	return splitWriteFile{file}

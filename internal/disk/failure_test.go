@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -39,7 +40,7 @@ func (f *hostFixture) runWorkload() (acknowledged []testWrite, err error) {
 		if counter == 1 {
 			// The key fills a journal segment, and the payload a file of the payload log.
 			filler := newWrite(strings.Repeat("f", segmentsPerCheckpoint*minSegmentSize), record.KindObject, 100).newPrepare()
-			filler.Payload.Shard = make([]byte, minPayloadFileSize)
+			filler.Payload.Shard = make([]byte, payloadlog.MinFileSize)
 			_, err = call(f, diskapi.Prepare, filler)
 		}
 		if counter == 2 && d.acquire() == nil {

@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/journal"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 )
 
@@ -134,7 +135,7 @@ func (x *indexFS) getTableBytes() uint64 {
 func (x *indexFS) selectBallast(name string, category vfs.DiskWriteCategory) []space.Share {
 	use := space.ForMetadata
 	switch {
-	case category == payloadWriteCategory:
+	case category == payloadlog.WriteCategory:
 		use = space.ForPayloads
 	case category == journal.WriteCategory:
 		use = space.ForJournal

@@ -11,6 +11,7 @@ import (
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -76,5 +77,5 @@ func wasIndexOpened(fileSystem vfs.FS, path string) bool {
 	}
 	// The first boot creates a payload file, and its id may be only in the journal.
 	state, err := readFlushedState(fileSystem, indexPath)
-	return err != nil || state.BootID != 0 || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, payloadFilePrefix) })
+	return err != nil || state.BootID != 0 || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, payloadlog.FilePrefix) })
 }

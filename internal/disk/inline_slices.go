@@ -5,6 +5,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 )
 
@@ -25,8 +26,8 @@ func (d *Disk) selectPayload(iterator *pebble.Iterator, request *diskapi.ReadReq
 		if err != nil {
 			return diskapi.Payload{}, err
 		}
-		if location, err := decodeLocation(value); isLocation(value) && err == nil {
-			if _, exists := findSlice(int(location.shardSize)); !exists {
+		if location, err := payloadlog.DecodeLocation(value); payloadlog.IsLocation(value) && err == nil {
+			if _, exists := findSlice(int(location.ShardSize)); !exists {
 				detail = detailWithoutShard
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
@@ -42,7 +43,7 @@ func TestUpgradeDoesNotAppendToAPayloadFileOfVersion2(t *testing.T) {
 	contents := map[string]string{}
 	for _, path := range f.listIndexFiles(".dat") {
 		contents[path] = string(f.readFile(path))
-		requireEqual(t, path+" ends inside a sector", len(contents[path])%payloadSectorSize != 0, true)
+		requireEqual(t, path+" ends inside a sector", len(contents[path])%drive.SectorSize != 0, true)
 	}
 	requireEqual(t, "payload file count", len(contents), 1)
 	f.openHost()

@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -48,7 +49,7 @@ func (f *hostFixture) measureFiles(part string) (size int64) {
 	return size
 }
 
-// newSizedWrite returns an object whose shard has shardSize bytes.
+// newSizedWrite returns an object whose shard has ShardSize bytes.
 func newSizedWrite(name string, counter uint64, shardSize int) testWrite {
 	written := newWrite(name, record.KindObject, counter)
 	written.record.Size = 2 * int64(shardSize)
@@ -151,7 +152,7 @@ func TestReadFollowsARelocatedPayload(t *testing.T) {
 		f.write("dropped", record.KindTombstone, 3)
 		f.requireSuccess(d.readIndex(keyspace.NewLookupOptions(), func(index reader) error {
 			f.requireSuccess((&payloadCollector{disk: d}).runRound(index.view.garbageBytes, 0))
-			requireEqual(t, "size of the payload log", d.payloads.getSize() < 1<<10, true)
+			requireEqual(t, "size of the payload log", d.payloads.GetSize() < 1<<10, true)
 			payload, _, err := d.lookUpPayload(index.Iterator, kept.getID(), diskapi.DetailShard, nil)
 			requireEqual(t, "shard", string(payload.Shard), kept.getShard())
 			return err
@@ -163,7 +164,7 @@ func TestRelocationSkipsAPayloadThatItsBatchReplaced(t *testing.T) {
 	f, _ := startVotingFixture(t)
 	written := f.write("a", record.KindObject, 1)
 	stale := relocation{id: written.getID(), payload: written.newPrepare().Payload}
-	f.requireSuccess(f.getDisk().scanLocations(nil, func(_ record.WriteID, location payloadLocation) bool { stale.location = location; return true }))
+	f.requireSuccess(f.getDisk().scanLocations(nil, func(_ record.WriteID, location payloadlog.Location) bool { stale.location = location; return true }))
 	rebuilt := written.newPrepare()
 	rebuilt.Payload.Shard = []byte("rebuilt")
 	f.mutate(func(b *batch) {

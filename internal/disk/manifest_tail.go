@@ -25,7 +25,7 @@ const (
 	manifestPrefix   = "MANIFEST-"
 	manifestTailName = "manifest-tail"
 	// manifestTailSize is constant, so that rewriting the copy allocates nothing.
-	manifestTailSize = 2 * payloadSectorSize
+	manifestTailSize = 2 * drive.SectorSize
 )
 
 // manifestFile is a MANIFEST that is open for writing.
@@ -54,7 +54,7 @@ func (g *guardedFS) getManifestTailPath(manifestPath string) string {
 func (m *manifestFile) Write(data []byte) (int, error) {
 	_, _ = m.hasher.Write(data) // It never fails.
 	m.tail = append(m.tail, data...)
-	finishedSize := len(m.tail) - len(m.tail)%payloadSectorSize
+	finishedSize := len(m.tail) - len(m.tail)%drive.SectorSize
 	m.tail, m.tailOffset = m.tail[finishedSize:], m.tailOffset+finishedSize
 	return m.File.Write(data)
 }

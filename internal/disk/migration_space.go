@@ -11,6 +11,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 )
 
@@ -34,7 +35,7 @@ func replaceIdentity(fileSystem *drive.FS, path string, previous *identity.Ident
 	if previous != nil && identity.Overwrite(fileSystem, path, written) == nil {
 		return nil
 	}
-	if err := monitor.Refresh(minPayloadFileSize, 0); err != nil && !drive.IsOutOfSpace(err) {
+	if err := monitor.Refresh(payloadlog.MinFileSize, 0); err != nil && !drive.IsOutOfSpace(err) {
 		return err
 	}
 	return identity.Write(&indexFS{FS: fileSystem, space: monitor, files: map[string]*trackedFile{}}, path, written)

@@ -15,6 +15,7 @@ import (
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
@@ -52,7 +53,7 @@ func TestDriveWithoutAFreeByteMigrates(t *testing.T) {
 					f.extendVersion1Log(spareBytes * 15 / 16)
 				} else {
 					f.requireSuccess(limited.SetCapacity(totalBytes, totalBytes))
-					f.requireSuccess(space.NewMonitor(drive.NewFS(t.Context(), limited), "/disk").Refresh(minPayloadFileSize, 0))
+					f.requireSuccess(space.NewMonitor(drive.NewFS(t.Context(), limited), "/disk").Refresh(payloadlog.MinFileSize, 0))
 				}
 				if scenario.sparePath != "" {
 					f.writeFile("/disk/"+scenario.sparePath, make([]byte, spareBytes))

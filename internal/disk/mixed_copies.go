@@ -14,6 +14,7 @@ import (
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 )
 
 // This file handles a directory with the files of two copies of a disk. Files of the same name are those of the copy that
@@ -55,7 +56,7 @@ func newTwoCopiesError(path string) error {
 // checkIdentityVersion fails if the index in path has a file of a later format than found. A conversion rewrites the identity before it creates that.
 // Versions 1 and 2 have no file that tells copies apart, so it also checks the times of their markers, and stamps an index with two as a copy.
 func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity.Identity) error {
-	laterPrefixByVersion := map[int]string{1: payloadFilePrefix, 2: manifestTailName}
+	laterPrefixByVersion := map[int]string{1: payloadlog.FilePrefix, 2: manifestTailName}
 	if found == nil || laterPrefixByVersion[found.FormatVersion] == "" {
 		return nil
 	}

@@ -14,6 +14,9 @@ import (
 
 const sequenceSize = 8
 
+// maxIdleEntrySize is the capacity that batch.entry may keep between batches.
+const maxIdleEntrySize = 512 << 10
+
 // operationKind is the first byte of an operation, which continues with a key and a value. Its values are part of
 // the disk format (docs/reference/formats.md).
 type operationKind byte
@@ -26,14 +29,14 @@ const (
 	operationStoreRecord
 	// operationLogChange is a change of the change log that leaves the index as it is.
 	operationLogChange
-	// operationAppendPayloads has a payloadLocation as its key, and bytes of the payload log as its value.
+	// operationAppendPayloads has a payloadlog.Location as its key, and bytes of the payload log as its value.
 	operationAppendPayloads
 	// operationSetTotals ends every entry, and has an empty key.
 	operationSetTotals
 )
 
 func (b *batch) beginEntry() {
-	if cap(b.entry) > maxIdleBufferSize {
+	if cap(b.entry) > maxIdleEntrySize {
 		b.entry = nil
 	}
 	b.entry, b.changes = append(b.entry[:0], make([]byte, sequenceSize)...), nil

@@ -182,7 +182,7 @@ func (c *payloadCollector) reclaimIfDue() error {
 		return nil
 	}
 	defer c.disk.isReclaimDue.Store(false)
-	garbage, limit := c.disk.view.Load().garbageBytes, c.disk.payloads.getSize()/reclaimedGarbageDivisor
+	garbage, limit := c.disk.view.Load().garbageBytes, c.disk.payloads.GetSize()/reclaimedGarbageDivisor
 	if garbage <= limit {
 		return nil
 	}

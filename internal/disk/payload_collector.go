@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
@@ -43,14 +44,7 @@ type payloadCollector struct {
 	// lastRound is the start of this boot's last round, or zero.
 	lastRound time.Time
 	// reused is the last file that took the blocks of an emptied one, with their size.
-	reused payloadFile
-}
-
-// fileUsage is the result of a scan for one file.
-type fileUsage struct {
-	payloadFile
-	// relocatedBytes is liveBytes with the frames that a relocation adds.
-	liveBytes, relocatedBytes uint64
+	reused payloadlog.File
 }
 
 // computeGarbageLimit returns the garbage that the log may hold. At half of the log, uniform overwrites
@@ -76,7 +70,7 @@ func (c *payloadCollector) computeGarbageStep(logBytes uint64) uint64 {
 // That justifies rewriting files for a small gain.
 func (c *payloadCollector) needsSparseGarbage(garbage uint64) bool {
 	budget := c.disk.space.GetClientBudget()
-	return -int64(garbage) < budget && budget < maxPayloadFileSize
+	return -int64(garbage) < budget && budget < payloadlog.MaxFileSize
 }
 
 // collectIfDue runs rounds while there is too much garbage, or enough new garbage that whole files may be free.
@@ -90,7 +84,7 @@ func (c *payloadCollector) collectIfDue() error {
 		return err
 	}
 	for c.disk.guard.ctx.Err() == nil && !time.Now().Before(c.nextRound) {
-		garbage, logBytes := c.disk.view.Load().garbageBytes, c.disk.payloads.getSize()
+		garbage, logBytes := c.disk.view.Load().garbageBytes, c.disk.payloads.GetSize()
 		if garbage != c.seenGarbage {
 			c.seenGarbage, c.seenAt = garbage, time.Now()
 		}
@@ -133,22 +127,24 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 		return err
 	}
 	c.lastRound, c.nextRound, c.nextOptionalRound = start, start.Add(8*time.Since(start)), start.Add(optionalRoundPauseFactor*time.Since(start))
-	active, relocationBytes := files[len(files)-1].payloadFile, d.space.GetRelocationBytes()
+	active, relocationBytes := files[len(files)-1].File, d.space.GetRelocationBytes()
 	// While freed blocks go to the superuser, a round writes to a file from the ballast, or to one that the previous round emptied.
 	hasDeficit := d.space.HasSuperuserDeficit()
-	needsBallast := hasDeficit && (active.number != c.reused.number || active.size > 0)
+	needsBallast := hasDeficit && (active.Number != c.reused.Number || active.Size > 0)
 	if hasDeficit && !needsBallast {
-		relocationBytes = min(c.reused.size, d.payloads.getTargetFileSize()-1)
+		relocationBytes = min(c.reused.Size, d.payloads.GetTargetFileSize()-1)
 	}
 	// An empty file has no blocks to reuse.
-	files = slices.DeleteFunc(files, func(file fileUsage) bool { return file.size == 0 && (hasDeficit || file.number == active.number) })
+	files = slices.DeleteFunc(files, func(file payloadlog.FileUsage) bool {
+		return file.Size == 0 && (hasDeficit || file.Number == active.Number)
+	})
 	c.takesSparseGarbage = c.needsSparseGarbage(garbage)
-	victims := selectVictims(files, garbage, limit, relocationBytes, c.takesSparseGarbage)
+	victims := payloadlog.SelectVictims(files, garbage, limit, relocationBytes, c.takesSparseGarbage)
 	if hasDeficit && len(victims) < 2 {
 		clear(victims)
 	}
-	if _, isVictim := victims[active.number]; isVictim || len(victims) > 0 && needsBallast {
-		if err := d.sealPayloadFile(active.number); err != nil {
+	if _, isVictim := victims[active.Number]; isVictim || len(victims) > 0 && needsBallast {
+		if err := d.sealPayloadFile(active.Number); err != nil {
 			return err
 		}
 	}
@@ -156,11 +152,11 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 		return err
 	}
 	for _, victim := range victims {
-		garbage -= victim.size - victim.liveBytes
+		garbage -= victim.Size - victim.LiveBytes
 	}
 	_, err = d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
 		for _, victim := range victims {
-			b.remove(victim.encodeKey())
+			b.remove(victim.EncodeKey())
 		}
 		b.garbageBytes += garbage - estimatedGarbage
 		return nil
@@ -170,43 +166,43 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 	}
 	c.roundGarbage, c.seenGarbage, c.isExhausted = garbage, garbage, len(victims) == 0 && garbage > limit
 	err = c.removeFiles(victims, hasDeficit)
-	c.roundLogBytes = d.payloads.getSize()
+	c.roundLogBytes = d.payloads.GetSize()
 	return err
 }
 
 // removeFiles deletes emptied files. With reusesOne, one of them becomes the active file instead.
-func (c *payloadCollector) removeFiles(victims map[uint64]fileUsage, reusesOne bool) (err error) {
+func (c *payloadCollector) removeFiles(victims map[uint64]payloadlog.FileUsage, reusesOne bool) (err error) {
 	d := c.disk
 	for number, victim := range victims {
-		if d.payloads.forgetFile(number); reusesOne {
+		if d.payloads.UnlistFile(number); reusesOne {
 			reusesOne = false
 			// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
 			_, err = d.waitForMutation(context.Background(), 0, func(b *batch) error {
-				c.reused = payloadFile{d.payloads.getActiveFile().number + 1, victim.size}
+				c.reused = payloadlog.File{Number: d.payloads.GetActiveFile().Number + 1, Size: victim.Size}
 				return space.ConvertError(b.rotatePayloadLog(number))
 			})
 		}
-		d.logFailedRemoval(d.indexFS.Remove(d.payloads.getPath(number)))
+		d.logFailedRemoval(d.indexFS.Remove(d.payloads.GetPath(number)))
 	}
 	return err
 }
 
 // measurePayloadFiles returns the files in ascending order, and the sum of their garbage.
-func (d *Disk) measurePayloadFiles() (files []fileUsage, garbage uint64, err error) {
+func (d *Disk) measurePayloadFiles() (files []payloadlog.FileUsage, garbage uint64, err error) {
 	// A batch seals a file before the index has its locations in it. The end of this mutation follows both, so no
 	// later scan misses a payload in the listed bytes.
-	var listed []payloadFile
-	if _, err := d.waitForMutation(d.guard.ctx, 0, func(*batch) error { listed = d.payloads.listFiles(); return nil }); err != nil {
+	var listed []payloadlog.File
+	if _, err := d.waitForMutation(d.guard.ctx, 0, func(*batch) error { listed = d.payloads.ListFiles(); return nil }); err != nil {
 		return nil, 0, err
 	}
 	for _, file := range listed {
-		files, garbage = append(files, fileUsage{payloadFile: file}), garbage+file.size
+		files, garbage = append(files, payloadlog.FileUsage{File: file}), garbage+file.Size
 	}
-	err = d.scanLocations(nil, func(_ record.WriteID, location payloadLocation) bool {
-		index, isFound := slices.BinarySearchFunc(files, location.fileNumber, func(file fileUsage, number uint64) int { return cmp.Compare(file.number, number) })
-		if isFound && location.offset < files[index].size {
-			files[index].liveBytes, garbage = files[index].liveBytes+location.getSize(), garbage-location.getSize()
-			files[index].relocatedBytes += cmp.Or(location.prefixSize, maxFramePrefixSize) + location.headerSize + location.shardSize
+	err = d.scanLocations(nil, func(_ record.WriteID, location payloadlog.Location) bool {
+		index, isFound := slices.BinarySearchFunc(files, location.FileNumber, func(file payloadlog.FileUsage, number uint64) int { return cmp.Compare(file.Number, number) })
+		if isFound && location.Offset < files[index].Size {
+			files[index].LiveBytes, garbage = files[index].LiveBytes+location.GetSize(), garbage-location.GetSize()
+			files[index].RelocatedBytes += cmp.Or(location.PrefixSize, payloadlog.MaxFramePrefixSize) + location.HeaderSize + location.ShardSize
 		}
 		return true
 	})
@@ -214,45 +210,23 @@ func (d *Disk) measurePayloadFiles() (files []fileUsage, garbage uint64, err err
 }
 
 // scanLocations calls visit for the payloads in the log, from the write id start on, until it returns false.
-func (d *Disk) scanLocations(start []byte, visit func(record.WriteID, payloadLocation) bool) error {
+func (d *Disk) scanLocations(start []byte, visit func(record.WriteID, payloadlog.Location) bool) error {
 	var decodeErr error
 	err := d.scanKeyspace(keyspace.Payload, start, func(id, value []byte) bool {
-		if !isLocation(value) {
+		if !payloadlog.IsLocation(value) {
 			return true
 		}
-		var location payloadLocation
-		location, decodeErr = decodeLocation(value)
+		var location payloadlog.Location
+		location, decodeErr = payloadlog.DecodeLocation(value)
 		return decodeErr == nil && d.guard.ctx.Err() == nil && visit(record.WriteID(id), location)
 	})
 	return cmp.Or(err, decodeErr)
 }
 
-// selectVictims returns, by number, the emptiest files: those that are nearly all garbage, and then as many as bring
-// the garbage well below limit. Their live bytes add up to at most relocationBytes. It reorders files.
-func selectVictims(files []fileUsage, garbage, limit, relocationBytes uint64, takesSparseGarbage bool) map[uint64]fileUsage {
-	files = slices.DeleteFunc(files, func(file fileUsage) bool {
-		return file.size > 0 && file.size-file.liveBytes <= file.size/32 && (!takesSparseGarbage || file.relocatedBytes+file.size/256 >= file.size)
-	})
-	slices.SortFunc(files, func(a, b fileUsage) int { return cmp.Compare(a.liveBytes*max(b.size, 1), b.liveBytes*max(a.size, 1)) })
-	if garbage > limit {
-		limit -= limit / 8
-	}
-	victims := map[uint64]fileUsage{}
-	for _, file := range files {
-		if garbage <= limit && file.liveBytes > file.size/16 {
-			break
-		}
-		if file.relocatedBytes <= relocationBytes {
-			victims[file.number], garbage, relocationBytes = file, garbage-(file.size-file.liveBytes), relocationBytes-file.relocatedBytes
-		}
-	}
-	return victims
-}
-
 // sealPayloadFile returns once the file is not the active one, and the index has every location in it.
 func (d *Disk) sealPayloadFile(number uint64) error {
 	_, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
-		if d.payloads.getActiveFile().number != number {
+		if d.payloads.GetActiveFile().Number != number {
 			return nil
 		}
 		return space.ConvertError(b.rotatePayloadLog(0))

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -32,16 +33,16 @@ func TestCollectorKeepsTheFileOfABatchInFlight(t *testing.T) {
 		})), "/disk")
 		f.openHost()
 		f.startVoting()
-		written := newSizedWrite("a", 1, minPayloadFileSize+100)
+		written := newSizedWrite("a", 1, payloadlog.MinFileSize+100)
 		delaysNextAppend.Store(true)
 		var writes errgroup.Group
 		writes.Go(func() error { return f.tryWrite(written) })
 		synctest.Wait()
-		requireEqual(t, "file count", len(f.getDisk().payloads.listFiles()), 2)
+		requireEqual(t, "file count", len(f.getDisk().payloads.ListFiles()), 2)
 		f.requireSuccess((&payloadCollector{disk: f.getDisk()}).runRound(0, minGarbageBytes))
 		f.requireSuccess(writes.Wait())
-		if size := f.measureFiles("payloads"); size < minPayloadFileSize {
-			t.Fatalf("the payload log has %d bytes, expected the acknowledged shard of %d", size, minPayloadFileSize)
+		if size := f.measureFiles("payloads"); size < payloadlog.MinFileSize {
+			t.Fatalf("the payload log has %d bytes, expected the acknowledged shard of %d", size, payloadlog.MinFileSize)
 		}
 		f.requireStored(written)
 	})
@@ -50,7 +51,7 @@ func TestCollectorKeepsTheFileOfABatchInFlight(t *testing.T) {
 // The numbers of a small log reach seven digits after a terabyte of overwrites.
 func TestOpenRemovesUnlistedPayloadFiles(t *testing.T) {
 	f, memory := startVotingFixture(t)
-	path := f.getDisk().payloads.getPath(1_000_000)
+	path := f.getDisk().payloads.GetPath(1_000_000)
 	f.writeFile(path, []byte("garbage"))
 	f.restart()
 	_, err := memory.Stat(path)
@@ -60,12 +61,12 @@ func TestOpenRemovesUnlistedPayloadFiles(t *testing.T) {
 // A reader opens a file between the collector's eviction and its deletion. An open file would keep its space.
 func TestLateReadKeepsNoCollectedFileOpen(t *testing.T) {
 	f, _ := startVotingFixture(t)
-	f.requireSuccess(f.tryWrite(newSizedWrite("a", 1, minPayloadFileSize+100)))
-	payloads := &f.getDisk().payloads
-	payloads.forgetFile(1)
-	_, err := payloads.read(payloadLocation{fileNumber: 1, headerSize: 1})
+	f.requireSuccess(f.tryWrite(newSizedWrite("a", 1, payloadlog.MinFileSize+100)))
+	payloads := f.getDisk().payloads
+	payloads.UnlistFile(1)
+	_, err := payloads.Read(payloadlog.Location{FileNumber: 1, HeaderSize: 1})
 	f.requireError(err, fs.ErrNotExist)
-	requireEqual(t, "open file count", payloads.readers.files.Len(), 0)
+	requireEqual(t, "open file count", payloads.GetReaders().CountFiles(), 0)
 }
 
 // simulateMillionRecords gives the disk the measurement interval of a large index.
@@ -73,7 +74,7 @@ func (f *hostFixture) simulateMillionRecords() {
 	f.mutate(func(b *batch) { b.liveRecords += 1_000_000 })
 }
 
-// writeWithMetadata writes an object whose garbage estimate omits headerSize bytes.
+// writeWithMetadata writes an object whose garbage estimate omits HeaderSize bytes.
 func (f *hostFixture) writeWithMetadata(name string, counter uint64, headerSize int) {
 	f.Helper()
 	written := newWrite(name, record.KindObject, counter)
@@ -147,6 +148,6 @@ func TestEmptyFilesAreFreedWhenDeletesPause(t *testing.T) {
 		}
 		requireEqual(t, "bytes of payload files during the deletes", f.measureFiles("payloads"), initialSize)
 		time.Sleep(5 * time.Second)
-		f.requirePayloadLogAtMost(initialSize - minPayloadFileSize)
+		f.requirePayloadLogAtMost(initialSize - payloadlog.MinFileSize)
 	})
 }

@@ -101,7 +101,7 @@ func TestSalvageIgnoresTheFramesOfAnotherDisk(t *testing.T) {
 
 	path := f.listIndexFiles("payloads")[0]
 	backupOffset, backup := len(f.readFile(path)), newWrite("backup", record.KindObject, 2).newPrepare()
-	backup.Payload.Shard = peer.readFile(peerDisk.payloads.getPath(1))
+	backup.Payload.Shard = peer.readFile(peerDisk.payloads.GetPath(1))
 	mustCall(f, diskapi.Prepare, backup)
 	f.removeManifest()
 	content := f.readFile(path)

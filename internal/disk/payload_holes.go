@@ -8,7 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 )
 
@@ -23,15 +25,15 @@ func (h *Host) FreeLoggedPayloads(id layout.DiskID, bootID uint64, writeIDs []re
 	if err != nil {
 		return err
 	}
-	locationsByFile := map[uint64][]payloadLocation{}
+	locationsByFile := map[uint64][]payloadlog.Location{}
 	err = d.readIndex(keyspace.NewLookupOptions(), func(index reader) error {
 		for _, writeID := range writeIDs {
 			value, err := keyspace.LookUp(index.Iterator, keyspace.Payload.EncodeWriteID(writeID))
 			if err != nil {
 				return err
 			}
-			if location, err := decodeLocation(value); isLocation(value) && err == nil && d.payloads.getSealedSize(location.fileNumber) > 0 {
-				locationsByFile[location.fileNumber] = append(locationsByFile[location.fileNumber], location)
+			if location, err := payloadlog.DecodeLocation(value); payloadlog.IsLocation(value) && err == nil && d.payloads.GetSealedSize(location.FileNumber) > 0 {
+				locationsByFile[location.FileNumber] = append(locationsByFile[location.FileNumber], location)
 			}
 		}
 		return nil
@@ -40,13 +42,13 @@ func (h *Host) FreeLoggedPayloads(id layout.DiskID, bootID uint64, writeIDs []re
 		return err
 	}
 	for number, locations := range locationsByFile {
-		err = errors.Join(err, d.punchPayloadHoles(d.payloads.getPath(number), locations))
+		err = errors.Join(err, d.punchPayloadHoles(d.payloads.GetPath(number), locations))
 	}
 	return err
 }
 
 // punchPayloadHoles never touches a sector that has other bytes, which a torn write could destroy.
-func (d *Disk) punchPayloadHoles(path string, locations []payloadLocation) error {
+func (d *Disk) punchPayloadHoles(path string, locations []payloadlog.Location) error {
 	if _, err := d.fileSystem.Stat(path); err != nil { // The open would create a missing file.
 		return err
 	}
@@ -55,13 +57,13 @@ func (d *Disk) punchPayloadHoles(path string, locations []payloadLocation) error
 		return err
 	}
 	defer file.Close()
-	slices.SortFunc(locations, func(a, b payloadLocation) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(locations, func(a, b payloadlog.Location) int { return cmp.Compare(a.Offset, b.Offset) })
 	for err = d.verifyDirectory(); len(locations) > 0 && err == nil; {
-		start, end := locations[0].offset, locations[0].offset
-		for ; len(locations) > 0 && locations[0].offset == end; locations = locations[1:] {
-			end += locations[0].getSize()
+		start, end := locations[0].Offset, locations[0].Offset
+		for ; len(locations) > 0 && locations[0].Offset == end; locations = locations[1:] {
+			end += locations[0].GetSize()
 		}
-		if start, end = (start+payloadSectorSize-1)&^(payloadSectorSize-1), end&^(payloadSectorSize-1); start < end {
+		if start, end = (start+drive.SectorSize-1)&^(drive.SectorSize-1), end&^(drive.SectorSize-1); start < end {
 			err = d.directory.fileSystem.PunchHole(file, int64(start), int64(end-start))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -47,7 +48,7 @@ func TestObsoletePayloadsAreFreedWithoutTheirNeighbors(t *testing.T) {
 }
 
 func (f *hostFixture) measureAllocatedPayloadBytes() (byteCount int64) {
-	for _, path := range f.listIndexFiles(payloadFilePrefix) {
+	for _, path := range f.listIndexFiles(payloadlog.FilePrefix) {
 		var info syscall.Stat_t
 		f.requireSuccess(syscall.Stat(path, &info))
 		byteCount += info.Blocks * 512

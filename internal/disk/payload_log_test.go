@@ -4,7 +4,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 )
 
@@ -23,12 +25,11 @@ func TestUnframedPayloadsOfTheJournalSurviveTheActiveFile(t *testing.T) {
 		f, memory := startVotingFixture(t)
 		written := f.write("a", record.KindObject, 1)
 		f.mutate(func(b *batch) {
-			log, content := &b.disk.payloads, "h"+written.getShard()
-			location := payloadLocation{fileNumber: 1, offset: log.getActiveFile().size, headerSize: 1, shardSize: uint64(len(content) - 1)}
-			log.mutex.Lock()
-			defer log.mutex.Unlock()
-			log.buffer, b.appendedBytes = append(log.buffer, content...), location.getSize()
-			b.set(keyspace.Payload.EncodeWriteID(written.getID()), location.appendTo(nil))
+			log, content := b.disk.payloads, "h"+written.getShard()
+			location := payloadlog.Location{FileNumber: 1, Offset: log.GetActiveFile().Size, HeaderSize: 1, ShardSize: uint64(len(content) - 1)}
+			log.RestoreAppend(payloadlog.Append{Location: location, Content: []byte(content)})
+			b.appendedBytes = location.GetSize()
+			b.set(keyspace.Payload.EncodeWriteID(written.getID()), location.AppendTo(nil))
 		})
 		f.closeHost()
 		f.requireSuccess(memory.Remove(f.listIndexFiles("payloads")[0]))
@@ -41,10 +42,10 @@ func TestTornFirstSectorOfALaterPayloadFileIsRestored(t *testing.T) {
 	f, _ := startVotingFixture(t)
 	f.write("a", record.KindObject, 1)
 	f.requireSuccess(f.getDisk().sealPayloadFile(1))
-	written, path := f.write("b", record.KindObject, 2), f.getDisk().payloads.getPath(2)
+	written, path := f.write("b", record.KindObject, 2), f.getDisk().payloads.GetPath(2)
 	f.countKeys(keyspace.Payload)
 	f.closeHost()
-	f.writeFile(path, make([]byte, payloadSectorSize))
+	f.writeFile(path, make([]byte, drive.SectorSize))
 	f.restart()
 	f.requireStored(written)
 }

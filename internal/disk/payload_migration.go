@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
@@ -21,7 +22,7 @@ func (d *Disk) migrateIndexedPayloads() error {
 	if d.view.Load().state.HasOnlyLoggedPayloads || !hasSpace() {
 		return nil
 	}
-	err := d.visitWriteIDs(keyspace.Payload, func(value []byte) bool { return !isLocation(value) }, func(ids []record.WriteID) (err error) {
+	err := d.visitWriteIDs(keyspace.Payload, func(value []byte) bool { return !payloadlog.IsLocation(value) }, func(ids []record.WriteID) (err error) {
 		for len(ids) > 0 && err == nil {
 			if !hasSpace() {
 				return space.ConvertError(syscall.ENOSPC)
@@ -29,9 +30,9 @@ func (d *Disk) migrateIndexedPayloads() error {
 			end := append(keyspace.Payload.EncodeWriteID(ids[len(ids)-1]), 0)
 			// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
 			_, err = d.waitForMutation(context.Background(), maxRelocatedBytes, func(b *batch) (err error) {
-				initialSize := d.payloads.getSize()
+				initialSize := d.payloads.GetSize()
 				ids, err = b.movePayloadsToLog(ids)
-				movedBytes += int(d.payloads.getSize() - initialSize)
+				movedBytes += int(d.payloads.GetSize() - initialSize)
 				return err
 			})
 			if err == nil && movedBytes >= migrationStepBytes {
@@ -58,7 +59,7 @@ func (b *batch) movePayloadsToLog(ids []record.WriteID) ([]record.WriteID, error
 		if err != nil {
 			return ids, err
 		}
-		if value == nil || isLocation(value) || slices.Contains(b.changedPayloads, ids[0]) {
+		if value == nil || payloadlog.IsLocation(value) || slices.Contains(b.changedPayloads, ids[0]) {
 			continue
 		}
 		payload, err := keyspace.DecodeVersion1Payload(slices.Clone(value))

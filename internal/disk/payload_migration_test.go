@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -19,7 +20,7 @@ import (
 
 func (f *hostFixture) hasIndexedPayloads() (isFound bool) {
 	f.requireSuccess(f.getDisk().scanKeyspace(keyspace.Payload, nil, func(_, value []byte) bool {
-		isFound = !isLocation(value)
+		isFound = !payloadlog.IsLocation(value)
 		return !isFound
 	}))
 	return isFound

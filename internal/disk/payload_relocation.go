@@ -7,6 +7,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
@@ -21,19 +22,19 @@ const (
 // relocation is a live payload of a file that is to be deleted.
 type relocation struct {
 	id       record.WriteID
-	location payloadLocation
+	location payloadlog.Location
 	payload  diskapi.Payload
 }
 
 // emptyPayloadFiles is relocatePayloads, except that a lack of space leaves victims with the files that are empty by then.
 // Their deletion makes room for the rest. It returns diskapi.ErrFull only if there is no such file.
-func (d *Disk) emptyPayloadFiles(victims map[uint64]fileUsage) error {
+func (d *Disk) emptyPayloadFiles(victims map[uint64]payloadlog.FileUsage) error {
 	refusal := d.relocatePayloads(victims)
 	if !errors.Is(refusal, diskapi.ErrFull) {
 		return refusal
 	}
-	err := d.scanLocations(nil, func(_ record.WriteID, location payloadLocation) bool {
-		delete(victims, location.fileNumber)
+	err := d.scanLocations(nil, func(_ record.WriteID, location payloadlog.Location) bool {
+		delete(victims, location.FileNumber)
 		return len(victims) > 0
 	})
 	if err == nil && len(victims) == 0 {
@@ -44,7 +45,7 @@ func (d *Disk) emptyPayloadFiles(victims map[uint64]fileUsage) error {
 
 // relocatePayloads moves every payload out of victims, which are sealed. A file with an unreadable payload
 // leaves victims until that payload is rebuilt.
-func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
+func (d *Disk) relocatePayloads(victims map[uint64]payloadlog.FileUsage) error {
 	var start []byte
 	for len(victims) > 0 {
 		var relocations []relocation
@@ -53,17 +54,17 @@ func (d *Disk) relocatePayloads(victims map[uint64]fileUsage) error {
 		if d.space.HasLostReserve() {
 			maxCount = maxSmallRelocatedCount
 		}
-		err := d.scanLocations(start, func(id record.WriteID, location payloadLocation) bool {
-			if _, isVictim := victims[location.fileNumber]; !isVictim {
+		err := d.scanLocations(start, func(id record.WriteID, location payloadlog.Location) bool {
+			if _, isVictim := victims[location.FileNumber]; !isVictim {
 				return true
 			}
-			payload, err := d.payloads.read(location)
+			payload, err := d.payloads.Read(location)
 			if err != nil {
-				d.noteFailedRead(id, location.fileNumber, err)
-				delete(victims, location.fileNumber)
+				d.noteFailedRead(id, location.FileNumber, err)
+				delete(victims, location.FileNumber)
 				return true
 			}
-			relocations, size, start = append(relocations, relocation{id, location, payload}), size+location.getSize(), slices.Concat(id[:], []byte{0})
+			relocations, size, start = append(relocations, relocation{id, location, payload}), size+location.GetSize(), slices.Concat(id[:], []byte{0})
 			return size < maxRelocatedBytes && len(relocations) < maxCount
 		})
 		if err != nil || len(relocations) == 0 {
@@ -92,8 +93,8 @@ func (b *batch) selectUnchangedPayloads(relocations []relocation) (unchanged []r
 			return nil, err
 		}
 		// The reuse of a salvaged payload changes its location's value, and leaves its bytes in the file.
-		current, _ := decodeLocation(value)
-		if current.isSalvaged = moved.location.isSalvaged; current == moved.location && !slices.Contains(b.changedPayloads, moved.id) {
+		current, _ := payloadlog.DecodeLocation(value)
+		if current.IsSalvaged = moved.location.IsSalvaged; current == moved.location && !slices.Contains(b.changedPayloads, moved.id) {
 			unchanged = append(unchanged, moved)
 		}
 	}
@@ -106,17 +107,17 @@ func (b *batch) moveSyncedPayloads(relocations []relocation) error {
 	if err := b.checkPayloadSpace(); err != nil || len(relocations) == 0 {
 		return err
 	}
-	log := &b.disk.payloads
-	bufferedSize, locations := len(log.buffer), make([]payloadLocation, len(relocations))
+	log := b.disk.payloads
+	bufferedSize, locations := len(log.GetBuffer()), make([]payloadlog.Location, len(relocations))
 	for index, moved := range relocations {
-		locations[index] = log.appendPayload(moved.id, moved.payload)
+		locations[index] = log.AppendPayload(moved.id, moved.payload)
 	}
-	if err := log.flush(); err != nil {
-		log.truncateBuffer(bufferedSize)
+	if err := log.Flush(); err != nil {
+		log.TruncateBuffer(bufferedSize)
 		return space.ConvertError(err)
 	}
 	var err error
-	if log.getActiveFile().size >= log.getTargetFileSize() {
+	if log.GetActiveFile().Size >= log.GetTargetFileSize() {
 		err = b.rotatePayloadLog(0)
 	} else {
 		err = b.syncPayloadLog()

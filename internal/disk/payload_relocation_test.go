@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -19,10 +20,10 @@ func (f *hostFixture) relocateAllPayloads(afterSeal func()) error {
 	d := f.getDisk()
 	files, _, err := d.measurePayloadFiles()
 	f.requireSuccess(err)
-	f.requireSuccess(d.sealPayloadFile(files[len(files)-1].number))
-	victims := map[uint64]fileUsage{}
+	f.requireSuccess(d.sealPayloadFile(files[len(files)-1].Number))
+	victims := map[uint64]payloadlog.FileUsage{}
 	for _, file := range files {
-		victims[file.number] = file
+		victims[file.Number] = file
 	}
 	afterSeal()
 	return d.relocatePayloads(victims)
@@ -90,7 +91,7 @@ func TestRefusedRelocationDoesNotKeepEmptyPayloadFiles(t *testing.T) {
 		time.Sleep(time.Second)
 		var kept []testWrite
 		writes := f.writeObjects(objectCount, 100<<10)
-		initialSize := f.getDisk().payloads.getSize()
+		initialSize := f.getDisk().payloads.GetSize()
 		f.requireSuccess(limited.SetCapacity(1<<30, 0))
 		for index, written := range writes {
 			if index >= objectCount/16 && index%3 == 0 {
@@ -106,7 +107,7 @@ func TestRefusedRelocationDoesNotKeepEmptyPayloadFiles(t *testing.T) {
 		})
 		time.Sleep(5 * time.Minute)
 		f.requireSuccess(f.getDisk().guard.getFailure())
-		if size := f.getDisk().payloads.getSize(); size > initialSize/2 {
+		if size := f.getDisk().payloads.GetSize(); size > initialSize/2 {
 			t.Errorf("the payload log has %d bytes, expected at most half of %d", size, initialSize)
 		}
 		requireEqual(t, "readable payloads", f.countReadablePayloads(kept), len(kept))

@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 )
 
@@ -35,12 +36,6 @@ const (
 	salvageOpenTimeout   = 2 * time.Second
 	salvageRetryInterval = time.Minute
 )
-
-// locatedPayload is an entry of keyspace.Payload.
-type locatedPayload struct {
-	id       record.WriteID
-	location payloadLocation
-}
 
 // checkScanFinished returns a refusal while a payload that the index lacks must not be taken for lost.
 func (d *Disk) checkScanFinished() error {
@@ -79,7 +74,7 @@ func (d *Disk) resumeSalvage() error {
 // runSalvage runs the remaining stages, and closes scanned after the first scan.
 func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
 	scan := payloadScan{disk: d, minAvailableBytes: d.space.RefreshUsage().AvailableBytes / 2}
-	if files := d.payloads.listFiles(); d.salvageStage.Load() == salvageScanning {
+	if files := d.payloads.ListFiles(); d.salvageStage.Load() == salvageScanning {
 		scan.files = files[:len(files)-1]
 		err = scan.scanFiles()
 	}
@@ -122,16 +117,16 @@ func (d *Disk) setSalvageStage(stage byte) error {
 
 // storeSalvagedLocations stores each location unless the index has one that is not salvaged. The later of two copies
 // wins, because it may be the rebuild of the earlier.
-func (d *Disk) storeSalvagedLocations(found []locatedPayload) error {
+func (d *Disk) storeSalvagedLocations(found []payloadlog.Entry) error {
 	for chunk := range slices.Chunk(found, salvageBatchCount) {
 		err := d.mutateSalvage(len(chunk), func(b *batch) error {
 			for _, salvaged := range chunk {
-				key := keyspace.Payload.EncodeWriteID(salvaged.id)
+				key := keyspace.Payload.EncodeWriteID(salvaged.Id)
 				if value, err := b.get(key); err != nil {
 					return err
-				} else if (value == nil || isSalvaged(value)) && !slices.Contains(b.changedPayloads, salvaged.id) {
-					salvaged.location.isSalvaged = true
-					b.set(key, salvaged.location.appendTo(nil))
+				} else if (value == nil || payloadlog.IsSalvaged(value)) && !slices.Contains(b.changedPayloads, salvaged.Id) {
+					salvaged.Location.IsSalvaged = true
+					b.set(key, salvaged.Location.AppendTo(nil))
 				}
 			}
 			return nil
@@ -148,7 +143,7 @@ func (d *Disk) dropUnreferencedPayloads() error {
 	if err := d.visitWriteIDs(keyspace.Missing, func([]byte) bool { return true }, d.resolveCandidates); err != nil {
 		return err
 	}
-	err := d.visitWriteIDs(keyspace.Payload, isSalvaged, func(ids []record.WriteID) error {
+	err := d.visitWriteIDs(keyspace.Payload, payloadlog.IsSalvaged, func(ids []record.WriteID) error {
 		return d.mutateSalvage(len(ids), func(b *batch) error { return b.dropSalvagedPayloads(ids) })
 	})
 	if err != nil {
@@ -159,14 +154,14 @@ func (d *Disk) dropUnreferencedPayloads() error {
 
 // resolveCandidates stores the unframed payloads of ids under their write ids.
 func (d *Disk) resolveCandidates(ids []record.WriteID) error {
-	var found []locatedPayload
+	var found []payloadlog.Entry
 	for _, id := range ids {
 		value, err := d.findUnframedPayload(id)
 		if err != nil {
 			return err
 		}
-		if location, err := decodeLocation(value); err == nil {
-			found = append(found, locatedPayload{id, location})
+		if location, err := payloadlog.DecodeLocation(value); err == nil {
+			found = append(found, payloadlog.Entry{Id: id, Location: location})
 		}
 	}
 	return d.storeSalvagedLocations(found)
@@ -177,7 +172,7 @@ func (b *batch) dropSalvagedPayloads(ids []record.WriteID) error {
 	for _, id := range ids {
 		isMissing, missingErr := b.isPayloadMissing(id)
 		value, err := b.get(b.encodeWriteID(keyspace.Payload, id))
-		if err = errors.Join(err, missingErr); err == nil && !isMissing && isSalvaged(value) && !slices.Contains(changedEarlier, id) {
+		if err = errors.Join(err, missingErr); err == nil && !isMissing && payloadlog.IsSalvaged(value) && !slices.Contains(changedEarlier, id) {
 			err = errors.Join(b.countGarbage(id), b.dropPayload(id))
 		}
 		if err != nil {
@@ -213,31 +208,31 @@ func (b *batch) reuseSalvagedPayload(id record.WriteID, payload diskapi.Payload)
 	if value == nil && err == nil {
 		value, err = b.disk.findUnframedPayload(id)
 	}
-	if !isSalvaged(value) || slices.Contains(b.changedPayloads, id) {
+	if !payloadlog.IsSalvaged(value) || slices.Contains(b.changedPayloads, id) {
 		return false, err
 	}
-	location, err := decodeLocation(value)
+	location, err := payloadlog.DecodeLocation(value)
 	compared := b.comparedPayload
-	if compared.locatedPayload != (locatedPayload{id, location}) {
-		compared = b.disk.comparePayload(locatedPayload{id, location}, payload)
+	if compared.Entry != (payloadlog.Entry{Id: id, Location: location}) {
+		compared = b.disk.comparePayload(payloadlog.Entry{Id: id, Location: location}, payload)
 	}
 	if !compared.isEqual {
 		return false, err
 	}
-	location.isSalvaged = false
+	location.IsSalvaged = false
 	// The payload is not among changedPayloads, because a relocation in the same batch must still move it.
-	b.setTracked(b.encodeWriteID(keyspace.Payload, id), location.appendTo(nil))
+	b.setTracked(b.encodeWriteID(keyspace.Payload, id), location.AppendTo(nil))
 	return true, err
 }
 
 // payloadComparison says whether a salvaged copy has the bytes of a rebuilt payload.
 type payloadComparison struct {
-	locatedPayload
+	payloadlog.Entry
 	isEqual bool
 }
 
-func (d *Disk) comparePayload(salvaged locatedPayload, rebuilt diskapi.Payload) payloadComparison {
-	stored, err := d.payloads.read(salvaged.location)
+func (d *Disk) comparePayload(salvaged payloadlog.Entry, rebuilt diskapi.Payload) payloadComparison {
+	stored, err := d.payloads.Read(salvaged.Location)
 	if err != nil {
 		d.countReadError(err)
 	}
@@ -247,8 +242,8 @@ func (d *Disk) comparePayload(salvaged locatedPayload, rebuilt diskapi.Payload) 
 // compareSalvagedPayload does the read of reuseSalvagedPayload off the committer. It returns the zero value if there is no salvaged copy.
 func (d *Disk) compareSalvagedPayload(request *diskapi.PrepareRequest) payloadComparison {
 	value, _ := d.getLatestValue(nil, keyspace.Payload.EncodeWriteID(request.WriteID)) // The committer repeats the lookup, and reports its error.
-	if location, err := decodeLocation(value); isSalvaged(value) && err == nil {
-		return d.comparePayload(locatedPayload{request.WriteID, location}, request.Payload)
+	if location, err := payloadlog.DecodeLocation(value); payloadlog.IsSalvaged(value) && err == nil {
+		return d.comparePayload(payloadlog.Entry{Id: request.WriteID, Location: location}, request.Payload)
 	}
 	return payloadComparison{}
 }

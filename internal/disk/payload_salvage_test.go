@@ -83,7 +83,8 @@ func TestSalvageSkipsOnlyDamagedFrames(t *testing.T) {
 	f.removeManifest()
 	path := f.listIndexFiles("payloads")[0]
 	content := f.readFile(path)
-	content[frameWriteIDEnd] ^= 0x80
+	const headerSizeOffset = 2 + 4 + len(record.WriteID{}) // It follows the marker, the checksum and the write id.
+	content[headerSizeOffset] ^= 0x80
 	content[len(content)*9/16] ^= 1
 	f.writeFile(path, content[:len(content)-1])
 	f.openHost()

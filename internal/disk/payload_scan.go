@@ -6,10 +6,11 @@ import (
 
 	"shardwalk/internal/disk/badsector"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/payloadlog"
 )
 
 const (
-	scanWindowSize = 7 * maxFrameSize
+	scanWindowSize = 7 * payloadlog.MaxFrameSize
 	// Object content can imitate an unframed header every five bytes. A window lists maxEqualCandidates for each
 	// fingerprint. While space is short, it lists none that another follows within minCandidateDistance.
 	maxEqualCandidates, minCandidateDistance = 4, 1 << 10
@@ -19,7 +20,7 @@ const (
 type payloadScan struct {
 	disk *Disk
 	// files are not read in full yet, and readErr is the first reason.
-	files   []payloadFile
+	files   []payloadlog.File
 	readErr error
 	// With less than minAvailableBytes, space is short.
 	minAvailableBytes uint64
@@ -43,22 +44,22 @@ func (s *payloadScan) scanFiles() error {
 	return s.disk.setSalvageStage(salvageAwaitingRecords)
 }
 
-func (s *payloadScan) scanFile(file payloadFile) (readErr, err error) {
+func (s *payloadScan) scanFile(file payloadlog.File) (readErr, err error) {
 	d := s.disk
 	// The end of the file may be only in the page cache. The reads below count any error.
-	if opened, err := d.fileSystem.Open(d.payloads.getPath(file.number)); err == nil {
+	if opened, err := d.fileSystem.Open(d.payloads.GetPath(file.Number)); err == nil {
 		_ = opened.Sync()
 		drive.EvictCachedPages(opened)
 		_ = opened.Close()
 	}
-	for offset := uint64(0); offset < file.size && err == nil; {
-		content := make([]byte, min(scanWindowSize+maxFrameSize, file.size-offset))
-		readErr = cmp.Or(readErr, d.readIntactSectors(d.payloads.readers, file.number, content, offset))
-		found, scannedSize := d.findPayloads(content, min(scanWindowSize, uint64(len(content))), file.number, offset)
+	for offset := uint64(0); offset < file.Size && err == nil; {
+		content := make([]byte, min(scanWindowSize+payloadlog.MaxFrameSize, file.Size-offset))
+		readErr = cmp.Or(readErr, d.readIntactSectors(d.payloads.GetReaders(), file.Number, content, offset))
+		found, scannedSize := d.findPayloads(content, min(scanWindowSize, uint64(len(content))), file.Number, offset)
 		if last := len(found) - 1; last > 0 && d.space.RefreshUsage().AvailableBytes < s.minAvailableBytes {
 			lastFound := found[last] // Its distance is unknown.
-			found = append(slices.DeleteFunc(found[:last], func(candidate locatedPayload) bool {
-				return candidate.location.prefixSize == 0 && candidate.location.getSize() < minCandidateDistance
+			found = append(slices.DeleteFunc(found[:last], func(candidate payloadlog.Entry) bool {
+				return candidate.Location.PrefixSize == 0 && candidate.Location.GetSize() < minCandidateDistance
 			}), lastFound)
 		}
 		err, offset = d.containError(d.storeSalvagedLocations(found)), offset+scannedSize
@@ -68,7 +69,7 @@ func (s *payloadScan) scanFile(file payloadFile) (readErr, err error) {
 
 // readIntactSectors fills content from one of files, except where a sector is unreadable. Checksums reject the bytes
 // that stay unread. The error is nil unless such bytes may exist.
-func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []byte, offset uint64) (unreadErr error) {
+func (d *Disk) readIntactSectors(files *drive.FileCache, fileNumber uint64, content []byte, offset uint64) (unreadErr error) {
 	// A slow failure ends the boot, and the next one scans the file again. Files without a number are read before a boot.
 	runRead := func(size int, read func() error) error {
 		if fileNumber == 0 {
@@ -76,19 +77,19 @@ func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []
 		}
 		return d.directory.badSectors.RunRead(badsector.Read{FileNumber: fileNumber, Start: int64(offset), End: int64(offset) + int64(size)}, read)
 	}
-	err := runRead(len(content), func() error { return files.readAt(fileNumber, content, int64(offset)) })
+	err := runRead(len(content), func() error { return files.ReadAt(fileNumber, content, int64(offset)) })
 	if err == nil {
 		return nil
 	}
 	d.countReadError(err)
-	files.evict(fileNumber)
-	file, err := files.acquire(fileNumber)
+	files.Evict(fileNumber)
+	file, err := files.Acquire(fileNumber)
 	if err != nil {
 		return cmp.Or(drive.IgnoreNotExist(err), d.verifyOpeningStamp()) // The files of an unmounted drive are not lost.
 	}
-	defer file.release()
+	defer file.Release()
 	for len(content) > 0 && d.guard.ctx.Err() == nil {
-		size := min(len(content), int(payloadSectorSize-offset%payloadSectorSize))
+		size := min(len(content), int(drive.SectorSize-offset%drive.SectorSize))
 		unreadErr = cmp.Or(runRead(size, func() error {
 			if readSize, err := file.ReadAt(content[:size], int64(offset)); readSize < size && !drive.IsAbsence(err) {
 				return err
@@ -102,17 +103,17 @@ func (d *Disk) readIntactSectors(files *fileCache, fileNumber uint64, content []
 
 // findPayloads returns the frames and the unframed candidates that start in content[:windowSize], which is at
 // fileOffset, and the position at which the search continues.
-func (d *Disk) findPayloads(content []byte, windowSize, fileNumber, fileOffset uint64) (found []locatedPayload, position uint64) {
+func (d *Disk) findPayloads(content []byte, windowSize, fileNumber, fileOffset uint64) (found []payloadlog.Entry, position uint64) {
 	candidateCounts := map[[candidatePrefixSize]byte]int{}
 	for position < windowSize {
-		start := payloadLocation{fileNumber: fileNumber, offset: fileOffset + position}
-		next, isFound := parseFrame(content[position:], d.payloads.frameSeed)
+		start := payloadlog.Location{FileNumber: fileNumber, Offset: fileOffset + position}
+		next, isFound := d.payloads.ParseFrame(content[position:])
 		if isFound {
-			next.location.fileNumber, next.location.offset = start.fileNumber, start.offset
-			position += next.location.getSize()
+			next.Location.FileNumber, next.Location.Offset = start.FileNumber, start.Offset
+			position += next.Location.GetSize()
 		} else {
 			if next, isFound = d.parseUnframedHeader(content[position:], start); isFound {
-				prefix := [candidatePrefixSize]byte(next.id[:])
+				prefix := [candidatePrefixSize]byte(next.Id[:])
 				candidateCounts[prefix]++
 				isFound = candidateCounts[prefix] <= maxEqualCandidates
 			}
@@ -121,9 +122,9 @@ func (d *Disk) findPayloads(content []byte, windowSize, fileNumber, fileOffset u
 		if !isFound {
 			continue
 		}
-		if len(found) > 0 && found[len(found)-1].location.prefixSize == 0 {
-			previous := &found[len(found)-1].location
-			previous.shardSize = start.offset - min(previous.offset+previous.headerSize, start.offset)
+		if len(found) > 0 && found[len(found)-1].Location.PrefixSize == 0 {
+			previous := &found[len(found)-1].Location
+			previous.ShardSize = start.Offset - min(previous.Offset+previous.HeaderSize, start.Offset)
 		}
 		found = append(found, next)
 	}

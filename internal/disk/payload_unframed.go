@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 )
 
@@ -29,7 +30,7 @@ func encodeCandidatePrefix(fingerprint uint32) []byte {
 }
 
 // parseUnframedHeader returns the candidate that content starts with, which is at the file and offset of location.
-func (d *Disk) parseUnframedHeader(content []byte, location payloadLocation) (found locatedPayload, isHeader bool) {
+func (d *Disk) parseUnframedHeader(content []byte, location payloadlog.Location) (found payloadlog.Entry, isHeader bool) {
 	const dictionarySize, firstAlgorithm, lastAlgorithm, maxHeaderSize, checksumSize = 19, 12, 16, 32 << 10, 4
 	if len(content) < 2 || content[0] != unframedHeaderFormat {
 		return found, false
@@ -56,8 +57,8 @@ func (d *Disk) parseUnframedHeader(content []byte, location payloadLocation) (fo
 		return found, false
 	}
 	key := encodeCandidatePrefix(binary.LittleEndian.Uint32(checksum) ^ uint32(xxh3.Hash(body)))
-	copy(found.id[:], keyspace.AppendNumbers(key, location.offset, location.fileNumber))
-	found.location, found.location.headerSize = location, uint64(len(body)+checksumSize)
+	copy(found.Id[:], keyspace.AppendNumbers(key, location.Offset, location.FileNumber))
+	found.Location, found.Location.HeaderSize = location, uint64(len(body)+checksumSize)
 	return found, true
 }
 
@@ -69,21 +70,21 @@ func (d *Disk) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
 	}
 	seed := xxh3.HashSeed(id[:], 0)
 	prefix := encodeCandidatePrefix(uint32(seed))
-	err := d.scanLocations(prefix, func(key record.WriteID, location payloadLocation) bool {
+	err := d.scanLocations(prefix, func(key record.WriteID, location payloadlog.Location) bool {
 		if !bytes.HasPrefix(key[:], prefix) {
 			return false
 		}
 		// The shard ends at the next candidate, unless that one is spurious or the next header is damaged.
 		const maxShardSize = 256<<10 + 8 // The limit of release 0.2.0, not diskapi.MaxInlineSize.
-		maxSize := min(maxShardSize, d.payloads.getSealedSize(location.fileNumber)-location.offset-location.headerSize)
-		for _, sizes := range [][2]uint64{{location.shardSize, min(location.shardSize, maxSize)}, {0, maxSize}} {
+		maxSize := min(maxShardSize, d.payloads.GetSealedSize(location.FileNumber)-location.Offset-location.HeaderSize)
+		for _, sizes := range [][2]uint64{{location.ShardSize, min(location.ShardSize, maxSize)}, {0, maxSize}} {
 			shardSize, readErr := d.findShardSize(location, seed, sizes[0], sizes[1])
 			if shardSize != 0 {
-				location.shardSize = shardSize
-				value = location.appendTo(nil)
+				location.ShardSize = shardSize
+				value = location.AppendTo(nil)
 				return false
 			} else if readErr != nil {
-				value = location.appendTo(nil)
+				value = location.AppendTo(nil)
 			}
 		}
 		return true
@@ -92,13 +93,13 @@ func (d *Disk) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
 }
 
 // findShardSize returns the size from minSize to maxSize at which the candidate's shard has a valid checksum, or zero.
-func (d *Disk) findShardSize(location payloadLocation, seed, minSize, maxSize uint64) (_ uint64, readErr error) {
+func (d *Disk) findShardSize(location payloadlog.Location, seed, minSize, maxSize uint64) (_ uint64, readErr error) {
 	const checksumSize = 8
-	content := make([]byte, location.headerSize+maxSize)
-	readErr = d.readIntactSectors(d.payloads.readers, location.fileNumber, content, location.offset)
+	content := make([]byte, location.HeaderSize+maxSize)
+	readErr = d.readIntactSectors(d.payloads.GetReaders(), location.FileNumber, content, location.Offset)
 	address := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, seed), 0)
 	addressHash := xxh3.Hash(append(address, byte(d.id.Index), content[1], byte(d.options.Layout.SetSize())))
-	shard, hasher, hashedSize := content[location.headerSize:], xxh3.New(), uint64(0)
+	shard, hasher, hashedSize := content[location.HeaderSize:], xxh3.New(), uint64(0)
 	for blockSize := max(minSize, checksumSize+1) - checksumSize; blockSize+checksumSize <= maxSize; blockSize++ {
 		_, _ = hasher.Write(shard[hashedSize:blockSize]) // It never fails.
 		if hashedSize = blockSize; hasher.Sum64()^addressHash == binary.LittleEndian.Uint64(shard[blockSize:]) {

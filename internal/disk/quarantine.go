@@ -9,6 +9,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/payloadlog"
 )
 
 // quarantineIndex renames the index, if there is one. The next open takes over its payloads.
@@ -98,21 +99,21 @@ func (d *Disk) adoptPayloadFiles(files []quarantinedFile) error {
 	}
 	var firstNumber uint64
 	_, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
-		firstNumber = d.payloads.getActiveFile().number + 1
+		firstNumber = d.payloads.GetActiveFile().Number + 1
 		if err := b.rotatePayloadLogTo(firstNumber+uint64(len(files)), 0); err != nil {
 			return err
 		}
 		for index, file := range files {
-			added := payloadFile{firstNumber + uint64(index), file.size}
-			d.payloads.addSealedFile(added)
-			b.garbageBytes += added.size // The collector corrects this estimate.
-			b.set(added.encodeKey(), added.encodeValue())
+			added := payloadlog.File{Number: firstNumber + uint64(index), Size: file.size}
+			d.payloads.AddSealedFile(added)
+			b.garbageBytes += added.Size // The collector corrects this estimate.
+			b.set(added.EncodeKey(), added.EncodeValue())
 		}
 		b.setMetadata(salvageStageName, []byte{salvageScanning})
 		return nil
 	})
 	for index := 0; index < len(files) && err == nil; index++ {
-		err = d.indexFS.Rename(files[index].path, d.payloads.getPath(firstNumber+uint64(index)))
+		err = d.indexFS.Rename(files[index].path, d.payloads.GetPath(firstNumber+uint64(index)))
 	}
 	if err = errors.Join(err, drive.SyncDirectory(d.fileSystem, d.getIndexPath())); err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/record"
 )
 
@@ -47,7 +48,7 @@ func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, 
 			readErr = err
 		}
 	default:
-		hasPayloads = strings.HasPrefix(name, payloadFilePrefix)
+		hasPayloads = strings.HasPrefix(name, payloadlog.FilePrefix)
 	}
 	if err := d.checkSalvageRead(readErr); err != nil || len(converted) == 0 {
 		return hasPayloads, err
@@ -61,8 +62,8 @@ func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, 
 
 // readQuarantinedFile returns zeros for unreadable sectors, and the error of one of them.
 func (d *Disk) readQuarantinedFile(file *quarantinedFile) ([]byte, error) {
-	content, source := make([]byte, file.size), newFileCache(1, func(uint64) (vfs.File, error) { return d.fileSystem.Open(file.path) })
-	defer source.close()
+	content, source := make([]byte, file.size), drive.NewFileCache(1, func(uint64) (vfs.File, error) { return d.fileSystem.Open(file.path) })
+	defer source.Close()
 	return content, d.readIntactSectors(source, 0, content, 0)
 }
 
@@ -85,14 +86,14 @@ func (d *Disk) replaceQuarantinedFile(replaced *quarantinedFile, content []byte)
 
 // appendVersion1Frame appends a frame if key and value are an index entry with a payload.
 func (d *Disk) appendVersion1Frame(frames, key, value []byte) []byte {
-	if len(key) != 1+len(record.WriteID{}) || keyspace.Prefix(key[0]) != keyspace.Payload || len(value) == 0 || isLocation(value) {
+	if len(key) != 1+len(record.WriteID{}) || keyspace.Prefix(key[0]) != keyspace.Payload || len(value) == 0 || payloadlog.IsLocation(value) {
 		return frames
 	}
 	payload, err := keyspace.DecodeVersion1Payload(value)
 	if err != nil {
 		return frames
 	}
-	return appendFrame(frames, d.payloads.frameSeed, record.WriteID(key[1:]), payload)
+	return d.payloads.AppendFrame(frames, record.WriteID(key[1:]), payload)
 }
 
 // extractFromTable returns the payloads before the first damaged block of a table, and after the last.

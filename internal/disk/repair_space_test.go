@@ -109,8 +109,8 @@ func TestRepairsWithoutAFreeByte(t *testing.T) {
 				for index := 0; index < len(writes); index += 2 {
 					f.write(fmt.Sprint(index), record.KindTombstone, uint64(2000+index))
 				}
-				initialSize := f.getDisk().payloads.getSize()
-				f.waitUntil("the deletes have freed space", func() bool { return f.getDisk().payloads.getSize() < initialSize-2<<20 })
+				initialSize := f.getDisk().payloads.GetSize()
+				f.waitUntil("the deletes have freed space", func() bool { return f.getDisk().payloads.GetSize() < initialSize-2<<20 })
 			})
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/testkit/knownbug"
 )
@@ -23,7 +24,7 @@ func runWithSpareBallast(t *testing.T, body func(f *hostFixture, monitor *space.
 // refreshSpace does the work of checkCount health checks.
 func (f *hostFixture) refreshSpace(monitor *space.Monitor, checkCount int) {
 	for range checkCount {
-		f.requireSuccess(monitor.Refresh(minPayloadFileSize, 6<<20))
+		f.requireSuccess(monitor.Refresh(payloadlog.MinFileSize, 6<<20))
 	}
 }
 

@@ -12,6 +12,9 @@ import (
 // DirectoryMode is the mode of each directory that a node creates on a drive.
 const DirectoryMode = 0o700
 
+// SectorSize is the unit in which a drive loses data.
+const SectorSize = 4 << 10
+
 // CreateEmptyFile creates or truncates the file at path, and syncs nothing.
 func CreateEmptyFile(fileSystem vfs.FS, path string) error {
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
