@@ -87,7 +87,7 @@ func (f *hostFixture) checkStableBoot(openTimeout time.Duration) error {
 	}
 	d := f.getDisk()
 	time.Sleep(time.Minute)
-	return d.guard.getFailure()
+	return d.guard.GetFailure()
 }
 
 func TestDamagedAuxiliaryEntryDoesNotKeepADiskOffline(t *testing.T) {

@@ -75,7 +75,7 @@ func (v *view) getTrimmedSequence() uint64 {
 // rejectUnreadableLog trims the log through sequence, so that every reader's cursor is rejected alike, whatever its
 // limit. The checkpoint keeps the next open from needing the damaged entries.
 func (d *Disk) rejectUnreadableLog(sequence uint64) error {
-	_, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+	_, err := d.waitForMutation(d.guard.Context(), 0, func(b *batch) error {
 		if sequence <= b.getTrimmedSequence() {
 			return nil
 		}

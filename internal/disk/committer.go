@@ -127,7 +127,7 @@ func (d *Disk) runMutation(ctx context.Context, added mutation) (*view, error) {
 // runCommitter turns the queue into synced batches until the disk is offline.
 func (d *Disk) runCommitter(b *batch) {
 	defer b.journal.Close()
-	context.AfterFunc(d.guard.ctx, func() {
+	context.AfterFunc(d.guard.Context(), func() {
 		// The committer may be blocked on a hung drive.
 		for _, refused := range d.queue.takeAll(nil, true) {
 			refused.finish(nil, d.getOfflineError())
@@ -137,11 +137,11 @@ func (d *Disk) runCommitter(b *batch) {
 	var mutations []mutation
 	for isLast := false; !isLast; {
 		var tick *commitTick
-		if d.guard.ctx.Err() == nil {
+		if d.guard.Context().Err() == nil {
 			<-d.queue.wakeUp
 			tick = d.host.waitForCommitTick(&b.pacer)
 		}
-		isLast = d.guard.ctx.Err() != nil
+		isLast = d.guard.Context().Err() != nil
 		mutations = d.queue.takeAll(mutations, isLast)
 		for rest, isFirst := mutations, true; isFirst || len(rest) > 0; isFirst = false {
 			count := d.countBatchedMutations(rest)
@@ -152,7 +152,7 @@ func (d *Disk) runCommitter(b *batch) {
 		d.host.finishCommit(tick)
 	}
 	// Without these marks, a stop is like a kill. The second is not worth any ballast.
-	if errors.Is(d.guard.getFailure(), errClosed) && b.journal.MarkEnd() == nil && !d.space.IsExhausted(1) {
+	if errors.Is(d.guard.GetFailure(), errClosed) && b.journal.MarkEnd() == nil && !d.space.IsExhausted(1) {
 		_ = b.journal.MarkStop()
 	}
 }

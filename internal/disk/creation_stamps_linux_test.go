@@ -20,6 +20,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -72,9 +73,9 @@ func (f *stampFixture) removeStopFiles() {
 
 // rotateManifestMarker has the effect of Pebble's rotation of its MANIFEST on the marker, in a disk that is then killed.
 func (f *stampFixture) rotateManifestMarker() {
-	paths, err := filepath.Glob(filepath.Join(f.path, identity.IndexDirectory, manifestMarkerPrefix+"*"))
+	paths, err := filepath.Glob(filepath.Join(f.path, identity.IndexDirectory, indexfs.ManifestMarkerPrefix+"*"))
 	f.requireSuccess(err)
-	number := drive.ParseFileNumbers([]string{filepath.Base(paths[0])}, manifestMarkerPrefix)[0]
+	number := drive.ParseFileNumbers([]string{filepath.Base(paths[0])}, indexfs.ManifestMarkerPrefix)[0]
 	time.Sleep(20 * time.Millisecond)
 	f.requireSuccess(errors.Join(os.WriteFile(strings.Replace(paths[0], fmt.Sprintf("%06d", number), fmt.Sprintf("%06d", number+1), 1), nil, 0o600), os.Remove(paths[0])))
 	f.removeStopFiles()

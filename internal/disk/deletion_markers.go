@@ -33,5 +33,5 @@ func (d *Disk) compactMarkedRange() error {
 	}
 	defer d.release()
 	defer d.markedRange.Store(nil)
-	return d.containError(d.database.Compact(d.guard.ctx, keyspace.Record.EncodeKey(marked.Start), keyspace.Record.EncodeKey(marked.End), true))
+	return d.containError(d.database.Compact(d.guard.Context(), keyspace.Record.EncodeKey(marked.Start), keyspace.Record.EncodeKey(marked.End), true))
 }

@@ -17,6 +17,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
@@ -25,7 +26,7 @@ func skipThrottle(context.Context, int) error { return nil }
 
 func TestFileDeletedUnderARunningDiskCountsAsLost(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"journal", "MANIFEST", tableSuffix} {
+	for _, name := range []string{"journal", "MANIFEST", indexfs.TableSuffix} {
 		synctest.Test(t, func(t *testing.T) {
 			f, memory := startVotingFixture(t)
 			damaged := f.getDisk()
@@ -152,7 +153,7 @@ func TestOnlyAPersistentReadErrorDiscardsTheIndex(t *testing.T) {
 			f.options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				_, quarantineErr := memory.Stat("/disk/" + identity.QuarantineDirectory)
 				isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
-				if isRead && quarantineErr != nil && strings.HasSuffix(operation.Path, tableSuffix) && remainingCount.Add(-1) >= 0 {
+				if isRead && quarantineErr != nil && strings.HasSuffix(operation.Path, indexfs.TableSuffix) && remainingCount.Add(-1) >= 0 {
 					return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
 				}
 				return nil

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 )
 
 // A recovery reports its loss before it changes anything. For a faulted disk it reads a dry-run disk: the boot that would
@@ -142,7 +143,7 @@ func (h *Host) openDryRunDisk(id layout.DiskID) error {
 		}
 		host, err := OpenHost(HostOptions{
 			FS: overlay, ClusterID: h.options.ClusterID, Layout: h.options.Layout, Node: h.options.Node, Paths: []string{faulted.path},
-			CacheBytes: minMemTableSize, OpenFilesPerDisk: MinOpenFilesPerDisk, subdirectoryID: &faulted.directoryID, isDryRun: true, SyncMarks: h.options.SyncMarks,
+			CacheBytes: indexfs.MinMemTableSize, OpenFilesPerDisk: MinOpenFilesPerDisk, subdirectoryID: &faulted.directoryID, isDryRun: true, SyncMarks: h.options.SyncMarks,
 		})
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
@@ -47,7 +49,7 @@ func TestDiskRefusesReservationsBeforeCommitsWhileAFlushWaitsForSpace(t *testing
 		time.Sleep(time.Second)
 		d, deleted := f.getDisk(), newWrite("a", record.KindTombstone, 1)
 		mustCall(f, diskapi.Reserve, diskapi.ReserveRequest{Key: deleted.key, Proposal: diskapi.Proposal{Counter: 1}})
-		d.guard.waiterCount.Add(1)
+		d.guard.BeginWaitForSpace()
 		f.mutate(func(b *batch) { b.checkpoints.memTableBytes = int64(d.getMemTableSize()) * 3 / 4 })
 		_, err := call(f, diskapi.Reserve, diskapi.ReserveRequest{Key: newObjectKey("b"), Proposal: diskapi.Proposal{Counter: 2}})
 		f.requireError(err, diskapi.ErrFull)
@@ -112,4 +114,34 @@ func TestDeletesGoOnWithoutFreedBlocks(t *testing.T) {
 		}
 	})
 	knownbug.ReportOutcome(t, "suspects-9", err)
+}
+
+// fullCompactionFS has no space for the output of a compaction.
+type fullCompactionFS struct{ vfs.FS }
+
+func (f fullCompactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == indexfs.CompactionWriteCategory {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestCompactionWithoutSpaceIsRetriedRarely(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newHostFixture(t, fullCompactionFS{vfs.NewMem()}, "/disk")
+		f.openHost()
+		f.startVoting()
+		d := f.getDisk()
+		for counter := uint64(1); d.database.Metrics().Compact.FailedCount == 0; counter++ {
+			f.write("a", record.KindValue, counter)
+			f.requireSuccess(d.database.Flush())
+			synctest.Wait()
+		}
+		time.Sleep(time.Minute)
+		if failedCount := d.database.Metrics().Compact.FailedCount; failedCount < 2 || failedCount > 10 {
+			t.Errorf("expected a few refused compactions in a minute, actual %d", failedCount)
+		}
+		f.requireSuccess(d.guard.GetFailure())
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/journal"
 )
 
@@ -22,7 +23,7 @@ const fileListName = "file-list"
 
 // computeFileListChecksum also covers the manifest's tail, so the next open of the index invalidates the list.
 func (d *Disk) computeFileListChecksum(lines string) uint64 {
-	tailOffset, manifestName, tail := d.guard.readManifestTail(d.getIndexPath())
+	tailOffset, manifestName, tail := d.guard.ReadManifestTail(d.getIndexPath())
 	return xxh3.Hash(fmt.Appendf(nil, "%d %s %s %s", tailOffset, manifestName, tail, lines))
 }
 
@@ -43,7 +44,7 @@ func (d *Disk) writeFileList() error {
 
 // readFileList returns nil unless the list is intact and current, and names has all its files.
 func (d *Disk) readFileList(names []string) []string {
-	content, _ := d.guard.readUnguarded(d.fileSystem.PathJoin(d.getIndexPath(), fileListName), math.MaxInt) // A partial list fails its checksum.
+	content, _ := d.guard.ReadUnguarded(d.fileSystem.PathJoin(d.getIndexPath(), fileListName), math.MaxInt) // A partial list fails its checksum.
 	if len(content) < 8 || binary.LittleEndian.Uint64(content) != d.computeFileListChecksum(string(content[8:])) {
 		return nil
 	}
@@ -66,7 +67,7 @@ func subtractNames(names, excludedNames []string) []string {
 func (d *Disk) removeUnlistedFiles(names, listedNames []string) error {
 	for _, removesMarkers := range []bool{false, true} {
 		for _, name := range subtractNames(names, listedNames) {
-			isMarker := strings.HasPrefix(name, manifestMarkerPrefix) || isCopyMetadata(name) || journal.CountStopMarkers([]string{name}) > 0
+			isMarker := strings.HasPrefix(name, indexfs.ManifestMarkerPrefix) || isCopyMetadata(name) || journal.CountStopMarkers([]string{name}) > 0
 			if name == fileListName || isMarker != removesMarkers {
 				continue
 			}

@@ -86,7 +86,7 @@ func (f *hostFixture) closeHost() {
 	if f.host != nil {
 		for index := range f.host.disks {
 			if d := f.host.disks[index].Load(); d != nil {
-				d.guard.fail(errClosed)
+				d.guard.Fail(errClosed)
 			}
 		}
 		f.host.Close()

@@ -2,18 +2,16 @@ package disk
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/payloadlog"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -41,31 +39,8 @@ func readIndexIdentity(fileSystem vfs.FS, path string, clusterID [16]byte) (*ide
 
 // readFlushedState returns the protocol state of an index without replaying its journal.
 func readFlushedState(fileSystem vfs.FS, indexPath string) (state protocolState, err error) {
-	err = readFlushedValue(fileSystem, indexPath, keyspace.GetStateKey(), func(value []byte) error { return json.Unmarshal(value, &state) })
+	err = indexfs.ReadFlushedValue(fileSystem, indexPath, keyspace.GetStateKey(), func(value []byte) error { return json.Unmarshal(value, &state) })
 	return state, err
-}
-
-// readFlushedValue calls decode with the value of key in the tables of an index. It changes nothing.
-func readFlushedValue(fileSystem vfs.FS, indexPath string, key []byte, decode func([]byte) error) (err error) {
-	guard := newGuardedFS(fileSystem)
-	defer func() {
-		if err != nil { // The guard has seen every I/O error, so any other error is in the data.
-			guard.fail(fmt.Errorf("%w: %v", keyspace.ErrCorrupt, err))
-			err = guard.getFailure()
-		}
-	}()
-	options := newPebbleOptions(guard, slog.New(slog.DiscardHandler))
-	options.ReadOnly = true
-	database, err := pebble.Open(indexPath, options)
-	if err != nil {
-		return err
-	}
-	defer database.Close()
-	value, closer, err := database.Get(key)
-	if err != nil {
-		return err
-	}
-	return errors.Join(decode(value), closer.Close())
 }
 
 // wasIndexOpened is false only if path has no index, or the unused one of an interrupted Format.

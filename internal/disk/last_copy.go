@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/keyspace"
 )
@@ -16,21 +17,21 @@ import (
 
 // listForeignFiles returns those of names that would mislead an open of the last written copy. It changes nothing.
 func (d *Disk) listForeignFiles(names []string) ([]string, error) {
-	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
-	foreignNames := listManifestMarkers(names)
-	ownIndex := slices.Index(listSelectedManifests(names), tailName)
+	_, tailName, _ := d.guard.ReadManifestTail(d.getIndexPath())
+	foreignNames := indexfs.ListManifestMarkers(names)
+	ownIndex := slices.Index(indexfs.ListSelectedManifests(names), tailName)
 	if ownIndex < 0 && len(foreignNames) != 1 {
-		return nil, fmt.Errorf("%s in %s names none of the selected manifests", manifestTailName, d.getIndexPath())
+		return nil, fmt.Errorf("%s in %s names none of the selected manifests", indexfs.ManifestTailName, d.getIndexPath())
 	}
 	foreignNames = slices.Delete(foreignNames, max(ownIndex, 0), max(ownIndex, 0)+1)
 	// Pebble would replay the logs of a replaced drive of version 1. An index with a checkpoint has only empty ones. markOpen sets the bound again.
 	for _, name := range names {
-		if isPebbleLog(name) || strings.HasPrefix(name, markerBoundPrefix) {
+		if indexfs.IsPebbleLog(name) || strings.HasPrefix(name, markerBoundPrefix) {
 			foreignNames = append(foreignNames, name)
 		}
 	}
 	var start checkpoint
-	err := readFlushedValue(filteredFS{d.indexFS, foreignNames}, d.getIndexPath(), keyspace.GetCheckpointKey(), func(value []byte) (err error) {
+	err := indexfs.ReadFlushedValue(filteredFS{d.indexFS, foreignNames}, d.getIndexPath(), keyspace.GetCheckpointKey(), func(value []byte) (err error) {
 		start, err = decodeCheckpoint(value)
 		return err
 	})
@@ -41,8 +42,6 @@ func (d *Disk) listForeignFiles(names []string) ([]string, error) {
 	segmentNames, err := journal.ListForeignFiles(d.getJournalDirectory(), anchor, decodeSequence)
 	return append(foreignNames, segmentNames...), err
 }
-
-func isPebbleLog(name string) bool { return strings.TrimLeft(name, "0123456789") == ".log" }
 
 // filteredFS omits hiddenNames from its listings.
 type filteredFS struct {

@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -109,7 +110,7 @@ func TestTwoCopiesAreRefusedWhileTheManifestTailIsUnreadable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, replacedWrites, writes := restoreRefreshedBackup(t, 1, 0)
 		damaged := damagefs.New(f.memory)
-		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, manifestTailName), 0, 1))
+		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, indexfs.ManifestTailName), 0, 1))
 		f.options.FS, f.options.DiscardsNeedQuorum = damaged, true
 		f.requireRefusal()
 		f.options.FS = f.memory
@@ -121,7 +122,7 @@ func TestTwoCopiesWithoutAManifestTailAreHealed(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, replacedWrites, _ := restoreRefreshedBackup(t, 1, 0)
-		f.writeFile(f.memory.PathJoin(f.indexPath, manifestTailName), []byte("damage"))
+		f.writeFile(f.memory.PathJoin(f.indexPath, indexfs.ManifestTailName), []byte("damage"))
 		f.openHost()
 		defer f.closeHost()
 		time.Sleep(4 * time.Second)
@@ -136,7 +137,7 @@ func TestTwoCopiesWithAManifestTailThatStaysUnreadableAreHealed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, replacedWrites, _ := restoreRefreshedBackup(t, 1, 0)
 		damaged := damagefs.New(f.memory)
-		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, manifestTailName), 0, 1))
+		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, indexfs.ManifestTailName), 0, 1))
 		f.options.FS, f.options.DiscardsNeedQuorum = damaged, true
 		f.openHost()
 		defer f.closeHost()
@@ -155,7 +156,7 @@ func TestCopiesWithoutAMarkerBoundOrAManifestTailAreFaulted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _, _ := restoreRefreshedBackup(t, 1, 0)
-		f.removeIndexFiles(f.memory, markerBoundPrefix, manifestTailName)
+		f.removeIndexFiles(f.memory, markerBoundPrefix, indexfs.ManifestTailName)
 		f.options.DiscardsNeedQuorum = true
 		f.openHost()
 		defer f.closeHost()
@@ -178,12 +179,12 @@ func TestCopiesWithoutAMarkerBoundWaitForTheManifestTail(t *testing.T) {
 			}
 		}
 		damaged := damagefs.New(f.memory)
-		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, manifestTailName), 0, 1))
+		f.requireSuccess(damaged.Apply(damagefs.Unreadable, f.memory.PathJoin(f.indexPath, indexfs.ManifestTailName), 0, 1))
 		f.options.FS, f.options.DiscardsNeedQuorum = damaged, true
 		f.openHost()
 		time.Sleep(4 * time.Second)
-		if status := fmt.Sprintf("%+v", f.host.GetStatus()); !strings.Contains(status, manifestTailName) {
-			t.Errorf("expected the disk to wait for its %s instead of opening an index, actual %s", manifestTailName, status)
+		if status := fmt.Sprintf("%+v", f.host.GetStatus()); !strings.Contains(status, indexfs.ManifestTailName) {
+			t.Errorf("expected the disk to wait for its %s instead of opening an index, actual %s", indexfs.ManifestTailName, status)
 		}
 		f.closeHost()
 		f.options.FS = f.memory

@@ -78,6 +78,6 @@ func (d *Disk) applySlowdown(start time.Time) time.Duration {
 	if factor <= 1 {
 		return elapsed
 	}
-	timing.Sleep(d.guard.ctx, time.Duration(factor*float64(max(elapsed, minSlowdownBase)))-elapsed)
+	timing.Sleep(d.guard.Context(), time.Duration(factor*float64(max(elapsed, minSlowdownBase)))-elapsed)
 	return time.Since(start)
 }

@@ -8,6 +8,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
@@ -26,11 +27,11 @@ func TestScrubFindsADamagedManifest(t *testing.T) {
 	names, err := memory.List("/disk/" + identity.IndexDirectory)
 	f.requireSuccess(err)
 	for _, name := range names {
-		if strings.HasPrefix(name, manifestPrefix) {
+		if strings.HasPrefix(name, indexfs.ManifestPrefix) {
 			f.requireSuccess(damagefs.New(memory).Apply(damagefs.FlipBit, "/disk/"+identity.IndexDirectory+"/"+name, 10, 1))
 		}
 	}
-	if damage := verifyIndex(); !strings.Contains(damage, manifestPrefix) {
+	if damage := verifyIndex(); !strings.Contains(damage, indexfs.ManifestPrefix) {
 		t.Fatalf("expected damage in the MANIFEST, actual %q", damage)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
@@ -24,7 +25,7 @@ import (
 
 // extendVersion1Log leaves size incompressible bytes in the write-ahead log of a version 1 disk.
 func (f *hostFixture) extendVersion1Log(size int) {
-	options := newPebbleOptions(newGuardedFS(f.options.FS), slog.New(slog.DiscardHandler))
+	options := indexfs.NewPebbleOptions(indexfs.NewGuard(f.options.FS), slog.New(slog.DiscardHandler))
 	options.DisableWAL, options.MemTableSize = false, 16<<20
 	database, err := pebble.Open("/disk/"+identity.IndexDirectory, options)
 	f.requireSuccess(err)

@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/payloadlog"
@@ -22,26 +23,11 @@ import (
 // A backup that was extracted over a disk is refused. One that was refreshed in place opens as its last copy.
 
 const (
-	// manifestMarkerPrefix starts the name of the file that selects Pebble's manifest. Each open raises its number.
-	manifestMarkerPrefix = "marker.manifest."
 	// markerBoundPrefix starts the name of the empty file which says that all manifest markers below its number were durably removed.
 	markerBoundPrefix = "min-marker-"
 	// openMarkerPrefix starts the name of the empty file that has the creation time of the last open's manifest marker. No copy keeps that time.
 	openMarkerPrefix = "opened-"
 )
-
-// listManifestMarkers returns the markers among names, oldest first. Pebble pads their numbers.
-func listManifestMarkers(names []string) []string {
-	return slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasPrefix(name, manifestMarkerPrefix) })
-}
-
-// listSelectedManifests returns the names of the manifests that the markers among names select, in the order of the markers.
-func listSelectedManifests(names []string) (selectedNames []string) {
-	for _, name := range listManifestMarkers(names) {
-		selectedNames = append(selectedNames, name[strings.LastIndex(name, ".")+1:])
-	}
-	return selectedNames
-}
 
 // isCopyMetadata reports whether name is a file that only tells copies apart, and that an open disk therefore does not need.
 func isCopyMetadata(name string) bool {
@@ -56,7 +42,7 @@ func newTwoCopiesError(path string) error {
 // checkIdentityVersion fails if the index in path has a file of a later format than found. A conversion rewrites the identity before it creates that.
 // Versions 1 and 2 have no file that tells copies apart, so it also checks the times of their markers, and stamps an index with two as a copy.
 func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity.Identity) error {
-	laterPrefixByVersion := map[int]string{1: payloadlog.FilePrefix, 2: manifestTailName}
+	laterPrefixByVersion := map[int]string{1: payloadlog.FilePrefix, 2: indexfs.ManifestTailName}
 	if found == nil || laterPrefixByVersion[found.FormatVersion] == "" {
 		return nil
 	}
@@ -65,7 +51,7 @@ func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity.Identi
 	if hasMarkerFromBackup(fileSystem, indexPath, names) || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, laterPrefixByVersion[found.FormatVersion]) }) {
 		return newTwoCopiesError(path)
 	}
-	if len(listManifestMarkers(names)) > 1 {
+	if len(indexfs.ListManifestMarkers(names)) > 1 {
 		return stampAsCopy(fileSystem, indexPath)
 	}
 	return nil
@@ -73,7 +59,7 @@ func checkIdentityVersion(fileSystem vfs.FS, path string, found *identity.Identi
 
 // selectSingleCopy takes the names in the index directory, and returns those that remain. It changes nothing if it refuses the directory.
 func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
-	markers, bounds := drive.ParseFileNumbers(names, manifestMarkerPrefix), drive.ParseFileNumbers(names, markerBoundPrefix)
+	markers, bounds := drive.ParseFileNumbers(names, indexfs.ManifestMarkerPrefix), drive.ParseFileNumbers(names, markerBoundPrefix)
 	openTimes := drive.ParseFileNumbers(names, openMarkerPrefix)
 	if max(len(markers), len(openTimes), journal.CountStopMarkers(names)) < 2 {
 		return names, nil
@@ -81,11 +67,11 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 	wasOpenedHere := d.wasOpenedHere(names)
 	// A crash can leave two manifest markers too, but none below the bound.
 	hasTwoIndexes := len(markers) > 1 && len(bounds) > 0 && markers[0] < slices.Max(bounds)
-	_, tailName, _ := d.guard.readManifestTail(d.getIndexPath())
+	_, tailName, _ := d.guard.ReadManifestTail(d.getIndexPath())
 	var tailErr error
 	if tailName == "" {
-		if _, tailErr = d.guard.readUnguarded(d.fileSystem.PathJoin(d.getIndexPath(), manifestTailName), manifestTailSize); tailErr == nil {
-			_, tailName, _ = d.guard.readManifestTail(d.getIndexPath())
+		if _, tailErr = d.guard.ReadUnguarded(d.fileSystem.PathJoin(d.getIndexPath(), indexfs.ManifestTailName), indexfs.ManifestTailSize); tailErr == nil {
+			_, tailName, _ = d.guard.ReadManifestTail(d.getIndexPath())
 		} else if drive.IsAbsence(tailErr) {
 			tailErr = nil
 		}
@@ -99,10 +85,10 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 		return nil, newTwoCopiesError(d.path)
 	case hasTwoIndexes && tailErr != nil:
 		// A read error that lasts counts as damage.
-		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is unreadable: %w", identity.ErrRefused, d.path, manifestTailName, tailErr)
+		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is unreadable: %w", identity.ErrRefused, d.path, indexfs.ManifestTailName, tailErr)
 	case tailName == "" && tailErr == nil && (hasTwoIndexes || len(markers) > 1 && len(openTimes) > 0 && !wasOpenedHere):
 		// Without a bound, a copy of a crashed disk looks the same. The disk is faulted until its set can heal it.
-		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing or damaged", keyspace.ErrCorrupt, d.path, manifestTailName)
+		return nil, fmt.Errorf("%w: %s has the files of two copies of the disk, and its %s, which names the later one, is missing or damaged", keyspace.ErrCorrupt, d.path, indexfs.ManifestTailName)
 	case tailErr != nil && len(markers) > 1 && !wasOpenedHere:
 		// Without a bound, only the tail tells two indexes from a crash.
 		return nil, tailErr
@@ -128,7 +114,7 @@ func (d *Disk) selectSingleCopy(names []string) ([]string, error) {
 // without a creation stamp, but only until Pebble replaces it while the disk runs.
 func (d *Disk) wasOpenedHere(names []string) bool {
 	openTimes := drive.ParseFileNumbers(names, openMarkerPrefix)
-	return len(d.readCreationStamps(names).own) > 0 || slices.ContainsFunc(listManifestMarkers(names), func(name string) bool {
+	return len(d.readCreationStamps(names).own) > 0 || slices.ContainsFunc(indexfs.ListManifestMarkers(names), func(name string) bool {
 		creationTime, err := d.readCreationTime(name)
 		return err == nil && slices.Contains(openTimes, creationTime)
 	})
@@ -137,7 +123,7 @@ func (d *Disk) wasOpenedHere(names []string) bool {
 // isManifestTailOutdated reports whether one marker among names selects the manifest of the last written copy, and another a later one.
 // No crash causes that, because the tail of a manifest is synced before its marker is created.
 func isManifestTailOutdated(names []string, tailName string) bool {
-	selectedNames := listSelectedManifests(names)
+	selectedNames := indexfs.ListSelectedManifests(names)
 	return slices.Contains(selectedNames, tailName) && tailName != selectedNames[len(selectedNames)-1]
 }
 
@@ -167,7 +153,7 @@ func readFileTimes(fileSystem vfs.FS, path string) (fileTimes, error) {
 // hasMarkerFromBackup reports whether Pebble created the last manifest marker in this directory, and an earlier one arrived
 // afterwards with its old modification time. After a crash the earlier one is older, and in a restored backup both are copies.
 func hasMarkerFromBackup(fileSystem vfs.FS, indexPath string, names []string) bool {
-	markers := listManifestMarkers(names)
+	markers := indexfs.ListManifestMarkers(names)
 	if len(markers) < 2 {
 		return false
 	}
@@ -181,14 +167,14 @@ func hasMarkerFromBackup(fileSystem vfs.FS, indexPath string, names []string) bo
 // markOpen follows each open of the database.
 func (d *Disk) markOpen() error {
 	names, err := d.fileSystem.List(d.getIndexPath())
-	markers := drive.ParseFileNumbers(names, manifestMarkerPrefix)
+	markers := drive.ParseFileNumbers(names, indexfs.ManifestMarkerPrefix)
 	if err != nil || len(markers) == 0 {
 		return err
 	}
 	if err := drive.SyncDirectory(d.fileSystem, d.getIndexPath()); err != nil {
 		return err
 	}
-	creationTime, err := d.readCreationTime(slices.Max(listManifestMarkers(names)))
+	creationTime, err := d.readCreationTime(slices.Max(indexfs.ListManifestMarkers(names)))
 	return errors.Join(err, d.setFileNumber(names, markerBoundPrefix, markers[0]), d.setFileNumber(names, openMarkerPrefix, creationTime), d.renewCreationStamp())
 }
 

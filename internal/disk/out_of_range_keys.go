@@ -165,7 +165,7 @@ func (d *Disk) reclaimSpace(ctx context.Context) error {
 		case <-time.After(healthCheckInterval / 4):
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-d.guard.ctx.Done():
+		case <-d.guard.Context().Done():
 			return d.getOfflineError()
 		}
 	}

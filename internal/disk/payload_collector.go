@@ -83,7 +83,7 @@ func (c *payloadCollector) collectIfDue() error {
 	if err := c.disk.migrateIndexedPayloads(); err != nil && !isRefusal(err) {
 		return err
 	}
-	for c.disk.guard.ctx.Err() == nil && !time.Now().Before(c.nextRound) {
+	for c.disk.guard.Context().Err() == nil && !time.Now().Before(c.nextRound) {
 		garbage, logBytes := c.disk.view.Load().garbageBytes, c.disk.payloads.GetSize()
 		if garbage != c.seenGarbage {
 			c.seenGarbage, c.seenAt = garbage, time.Now()
@@ -154,7 +154,7 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 	for _, victim := range victims {
 		garbage -= victim.Size - victim.LiveBytes
 	}
-	_, err = d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+	_, err = d.waitForMutation(d.guard.Context(), 0, func(b *batch) error {
 		for _, victim := range victims {
 			b.remove(victim.EncodeKey())
 		}
@@ -192,7 +192,7 @@ func (d *Disk) measurePayloadFiles() (files []payloadlog.FileUsage, garbage uint
 	// A batch seals a file before the index has its locations in it. The end of this mutation follows both, so no
 	// later scan misses a payload in the listed bytes.
 	var listed []payloadlog.File
-	if _, err := d.waitForMutation(d.guard.ctx, 0, func(*batch) error { listed = d.payloads.ListFiles(); return nil }); err != nil {
+	if _, err := d.waitForMutation(d.guard.Context(), 0, func(*batch) error { listed = d.payloads.ListFiles(); return nil }); err != nil {
 		return nil, 0, err
 	}
 	for _, file := range listed {
@@ -218,14 +218,14 @@ func (d *Disk) scanLocations(start []byte, visit func(record.WriteID, payloadlog
 		}
 		var location payloadlog.Location
 		location, decodeErr = payloadlog.DecodeLocation(value)
-		return decodeErr == nil && d.guard.ctx.Err() == nil && visit(record.WriteID(id), location)
+		return decodeErr == nil && d.guard.Context().Err() == nil && visit(record.WriteID(id), location)
 	})
 	return cmp.Or(err, decodeErr)
 }
 
 // sealPayloadFile returns once the file is not the active one, and the index has every location in it.
 func (d *Disk) sealPayloadFile(number uint64) error {
-	_, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+	_, err := d.waitForMutation(d.guard.Context(), 0, func(b *batch) error {
 		if d.payloads.GetActiveFile().Number != number {
 			return nil
 		}

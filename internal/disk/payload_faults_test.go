@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
@@ -205,11 +207,11 @@ func TestDistinctImitationsOfAHeaderLeaveSpaceForHealing(t *testing.T) {
 }
 
 func TestDamageInAFileOfVersion1CostsOnlyItsBlock(t *testing.T) {
-	for _, suffix := range []string{tableSuffix, ".log"} {
+	for _, suffix := range []string{indexfs.TableSuffix, ".log"} {
 		f := newHostFixture(t, vfs.NewMem(), "/disk")
 		indexPath := "/disk/" + identity.IndexDirectory
 		f.requireSuccess(f.options.FS.RemoveAll(indexPath))
-		database, err := pebble.Open(indexPath, &pebble.Options{FS: f.options.FS, Logger: pebbleLogger{}, FormatMajorVersion: pebble.FormatWALSyncChunks})
+		database, err := pebble.Open(indexPath, &pebble.Options{FS: f.options.FS, Logger: indexfs.NewPebbleOptions(indexfs.NewGuard(f.options.FS), slog.New(slog.DiscardHandler)).Logger, FormatMajorVersion: pebble.FormatWALSyncChunks})
 		f.requireSuccess(err)
 		var writes []testWrite
 		for counter := range uint64(20) {
@@ -218,13 +220,13 @@ func TestDamageInAFileOfVersion1CostsOnlyItsBlock(t *testing.T) {
 			f.requireSuccess(database.Set(keyspace.Payload.EncodeWriteID(written.getID()), append(keyspace.AppendField(nil, "metadata"), written.getShard()...), pebble.Sync))
 		}
 		minCount := len(writes) - 4 // A block of the log has 32 KiB.
-		if suffix == tableSuffix {
+		if suffix == indexfs.TableSuffix {
 			minCount = len(writes) - 1
 			f.requireSuccess(database.Flush())
 		}
 		f.requireSuccess(database.Close())
 		for _, path := range f.listIndexFiles(".log") {
-			if suffix == tableSuffix {
+			if suffix == indexfs.TableSuffix {
 				f.requireSuccess(f.options.FS.Remove(path))
 			}
 		}

@@ -23,7 +23,7 @@ func (b *batch) openPayloadLog(appends []payloadlog.Append) error {
 	}
 	log.OpenFiles(func(number uint64, err error) {
 		reportDamage(number, err)
-		_ = d.indexFS.beginChange(log.GetPath(number)) // No health check takes the disk offline for it.
+		d.indexFS.Untrack(log.GetPath(number)) // No health check takes the disk offline for it.
 	})
 	// This follows the checks, because the active file need not have the buffer's bytes.
 	for _, appended := range appends {

@@ -36,7 +36,7 @@ func (d *Disk) migrateIndexedPayloads() error {
 				return err
 			})
 			if err == nil && movedBytes >= migrationStepBytes {
-				err, movedBytes = d.database.Compact(d.guard.ctx, start, end, false), 0
+				err, movedBytes = d.database.Compact(d.guard.Context(), start, end, false), 0
 			}
 		}
 		return err
@@ -44,7 +44,7 @@ func (d *Disk) migrateIndexedPayloads() error {
 	if err != nil {
 		return err
 	}
-	_, err = d.mutate(d.guard.ctx, func(b *batch) error {
+	_, err = d.mutate(d.guard.Context(), func(b *batch) error {
 		b.editState().HasOnlyLoggedPayloads = true
 		return nil
 	})

@@ -70,7 +70,7 @@ func (d *Disk) relocatePayloads(victims map[uint64]payloadlog.FileUsage) error {
 		if err != nil || len(relocations) == 0 {
 			return err
 		}
-		_, err = d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+		_, err = d.waitForMutation(d.guard.Context(), 0, func(b *batch) error {
 			unchanged, err := b.selectUnchangedPayloads(relocations)
 			if err != nil {
 				return err

@@ -60,7 +60,7 @@ func TestRelocationThatDoesNotFitLeavesTheDiskOnline(t *testing.T) {
 					f.getDisk().space.RefreshUsage()
 				})
 				f.requireError(err, diskapi.ErrFull)
-				f.requireSuccess(f.getDisk().guard.getFailure())
+				f.requireSuccess(f.getDisk().guard.GetFailure())
 				requireEqual(t, "readable payloads", f.countReadablePayloads(writes), len(writes))
 				f.requireSuccess(limited.SetCapacity(smallDriveBytes, smallDriveBytes))
 				f.requireSuccess(f.relocateAllPayloads(func() {}))
@@ -106,7 +106,7 @@ func TestRefusedRelocationDoesNotKeepEmptyPayloadFiles(t *testing.T) {
 			}
 		})
 		time.Sleep(5 * time.Minute)
-		f.requireSuccess(f.getDisk().guard.getFailure())
+		f.requireSuccess(f.getDisk().guard.GetFailure())
 		if size := f.getDisk().payloads.GetSize(); size > initialSize/2 {
 			t.Errorf("the payload log has %d bytes, expected at most half of %d", size, initialSize)
 		}

@@ -81,7 +81,7 @@ func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
 	if close(scanned); scan.readErr != nil {
 		d.logger.Warn("the payload log has unreadable files, and frees no space until its missing payloads are rebuilt or their objects deleted", "error", scan.readErr)
 	}
-	for scannedAt := time.Now(); err == nil && d.host.waitForTick(d.guard.ctx.Done(), healthCheckInterval); {
+	for scannedAt := time.Now(); err == nil && d.host.waitForTick(d.guard.Context().Done(), healthCheckInterval); {
 		current := d.view.Load()
 		// An unreadable file may have the last shards of an object. One with a wrong owner or mode is intact, so only repairs may take its space.
 		needsSpace := d.space.HasLostReserve() || d.space.IsFull() && !errors.Is(scan.readErr, fs.ErrPermission)
@@ -100,8 +100,8 @@ func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
 // mutateSalvage runs apply, which changes up to count locations, as soon as the index has room.
 func (d *Disk) mutateSalvage(count int, apply func(*batch) error) error {
 	for {
-		_, err := d.waitForMutation(d.guard.ctx, count*salvagedEntrySize, apply)
-		if !isRefusal(err) || !d.guard.sleepFor(healthCheckInterval) {
+		_, err := d.waitForMutation(d.guard.Context(), count*salvagedEntrySize, apply)
+		if !isRefusal(err) || !d.guard.SleepFor(healthCheckInterval) {
 			return err
 		}
 	}
@@ -121,10 +121,10 @@ func (d *Disk) storeSalvagedLocations(found []payloadlog.Entry) error {
 	for chunk := range slices.Chunk(found, salvageBatchCount) {
 		err := d.mutateSalvage(len(chunk), func(b *batch) error {
 			for _, salvaged := range chunk {
-				key := keyspace.Payload.EncodeWriteID(salvaged.Id)
+				key := keyspace.Payload.EncodeWriteID(salvaged.ID)
 				if value, err := b.get(key); err != nil {
 					return err
-				} else if (value == nil || payloadlog.IsSalvaged(value)) && !slices.Contains(b.changedPayloads, salvaged.Id) {
+				} else if (value == nil || payloadlog.IsSalvaged(value)) && !slices.Contains(b.changedPayloads, salvaged.ID) {
 					salvaged.Location.IsSalvaged = true
 					b.set(key, salvaged.Location.AppendTo(nil))
 				}
@@ -161,7 +161,7 @@ func (d *Disk) resolveCandidates(ids []record.WriteID) error {
 			return err
 		}
 		if location, err := payloadlog.DecodeLocation(value); err == nil {
-			found = append(found, payloadlog.Entry{Id: id, Location: location})
+			found = append(found, payloadlog.Entry{ID: id, Location: location})
 		}
 	}
 	return d.storeSalvagedLocations(found)
@@ -190,7 +190,7 @@ func (d *Disk) visitWriteIDs(space keyspace.Prefix, isSelected func(value []byte
 			if isSelected(value) {
 				ids = append(ids, record.WriteID(id))
 			}
-			return len(ids) < salvageBatchCount && d.guard.ctx.Err() == nil
+			return len(ids) < salvageBatchCount && d.guard.Context().Err() == nil
 		})
 		if err != nil || len(ids) == 0 {
 			return err
@@ -213,8 +213,8 @@ func (b *batch) reuseSalvagedPayload(id record.WriteID, payload diskapi.Payload)
 	}
 	location, err := payloadlog.DecodeLocation(value)
 	compared := b.comparedPayload
-	if compared.Entry != (payloadlog.Entry{Id: id, Location: location}) {
-		compared = b.disk.comparePayload(payloadlog.Entry{Id: id, Location: location}, payload)
+	if compared.Entry != (payloadlog.Entry{ID: id, Location: location}) {
+		compared = b.disk.comparePayload(payloadlog.Entry{ID: id, Location: location}, payload)
 	}
 	if !compared.isEqual {
 		return false, err
@@ -243,7 +243,7 @@ func (d *Disk) comparePayload(salvaged payloadlog.Entry, rebuilt diskapi.Payload
 func (d *Disk) compareSalvagedPayload(request *diskapi.PrepareRequest) payloadComparison {
 	value, _ := d.getLatestValue(nil, keyspace.Payload.EncodeWriteID(request.WriteID)) // The committer repeats the lookup, and reports its error.
 	if location, err := payloadlog.DecodeLocation(value); payloadlog.IsSalvaged(value) && err == nil {
-		return d.comparePayload(payloadlog.Entry{Id: request.WriteID, Location: location}, request.Payload)
+		return d.comparePayload(payloadlog.Entry{ID: request.WriteID, Location: location}, request.Payload)
 	}
 	return payloadComparison{}
 }

@@ -88,7 +88,7 @@ func (d *Disk) readIntactSectors(files *drive.FileCache, fileNumber uint64, cont
 		return cmp.Or(drive.IgnoreNotExist(err), d.verifyOpeningStamp()) // The files of an unmounted drive are not lost.
 	}
 	defer file.Release()
-	for len(content) > 0 && d.guard.ctx.Err() == nil {
+	for len(content) > 0 && d.guard.Context().Err() == nil {
 		size := min(len(content), int(drive.SectorSize-offset%drive.SectorSize))
 		unreadErr = cmp.Or(runRead(size, func() error {
 			if readSize, err := file.ReadAt(content[:size], int64(offset)); readSize < size && !drive.IsAbsence(err) {
@@ -113,7 +113,7 @@ func (d *Disk) findPayloads(content []byte, windowSize, fileNumber, fileOffset u
 			position += next.Location.GetSize()
 		} else {
 			if next, isFound = d.parseUnframedHeader(content[position:], start); isFound {
-				prefix := [candidatePrefixSize]byte(next.Id[:])
+				prefix := [candidatePrefixSize]byte(next.ID[:])
 				candidateCounts[prefix]++
 				isFound = candidateCounts[prefix] <= maxEqualCandidates
 			}

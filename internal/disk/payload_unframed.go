@@ -57,7 +57,7 @@ func (d *Disk) parseUnframedHeader(content []byte, location payloadlog.Location)
 		return found, false
 	}
 	key := encodeCandidatePrefix(binary.LittleEndian.Uint32(checksum) ^ uint32(xxh3.Hash(body)))
-	copy(found.Id[:], keyspace.AppendNumbers(key, location.Offset, location.FileNumber))
+	copy(found.ID[:], keyspace.AppendNumbers(key, location.Offset, location.FileNumber))
 	found.Location, found.Location.HeaderSize = location, uint64(len(body)+checksumSize)
 	return found, true
 }

@@ -63,7 +63,7 @@ func TestDiskThatAwaitsAPurgeAcceptsAReproposal(t *testing.T) {
 		f.write("b", record.KindTombstone, 6)
 		f.countKeys(keyspace.Record)
 		time.Sleep(time.Second)
-		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: f.getDisk().indexFS.getTableBytes()})
+		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: f.getDisk().indexFS.GetTableBytes()})
 		time.Sleep(time.Second)
 		f.requireError(f.tryWrite(newWrite("c", record.KindTombstone, 8)), diskapi.ErrFull)
 		f.requireSuccess(f.tryWrite(newWrite("c", record.KindTombstone, record.GetReproposalCounter(8))))

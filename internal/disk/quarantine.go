@@ -98,7 +98,7 @@ func (d *Disk) adoptPayloadFiles(files []quarantinedFile) error {
 		return nil
 	}
 	var firstNumber uint64
-	_, err := d.waitForMutation(d.guard.ctx, 0, func(b *batch) error {
+	_, err := d.waitForMutation(d.guard.Context(), 0, func(b *batch) error {
 		firstNumber = d.payloads.GetActiveFile().Number + 1
 		if err := b.rotatePayloadLogTo(firstNumber+uint64(len(files)), 0); err != nil {
 			return err

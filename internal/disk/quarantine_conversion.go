@@ -16,6 +16,7 @@ import (
 
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/journal"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/payloadlog"
@@ -41,7 +42,7 @@ func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, 
 	case strings.HasSuffix(name, ".log"):
 		content, readErr = d.readQuarantinedFile(file)
 		converted, hasPayloads = d.extractFromVersion1Log(name, content), file.size > 0
-	case strings.HasSuffix(name, tableSuffix):
+	case strings.HasSuffix(name, indexfs.TableSuffix):
 		var err error
 		converted, err = d.extractFromTable(file.path)
 		if hasPayloads = err != nil; drive.FindFailedRead(err) != nil || errors.Is(err, fs.ErrNotExist) {
@@ -102,7 +103,7 @@ func (d *Disk) extractFromTable(path string) (frames []byte, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	damage, err := d.guard.verifyTable(d.guard.ctx, file, func(table *sstable.Reader) error {
+	damage, err := d.guard.VerifyTable(d.guard.Context(), file, func(table *sstable.Reader) error {
 		bounds := keyspace.Payload.GetBounds()
 		iterator, err := table.NewIter(sstable.NoTransforms, bounds.LowerBound, bounds.UpperBound, sstable.AssertNoBlobHandles)
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
@@ -140,7 +141,7 @@ func (f *hostFixture) requireDeletesFreeSpace(stored []testWrite, fill func()) {
 	for index := 0; index < len(stored); index += 4 {
 		f.requireStored(stored[index])
 	}
-	f.requireSuccess(d.guard.getFailure())
+	f.requireSuccess(d.guard.GetFailure())
 }
 
 func TestDeletesFreeSpaceAfterAnotherProgramTookTheReserve(t *testing.T) {
@@ -196,9 +197,9 @@ func TestFullDiskCompactsItsIndex(t *testing.T) {
 		}
 		f.waitUntil("the tables are small", func() bool {
 			_, err := d.dropTombstones(t.Context(), 0)
-			return err == nil && f.measureFiles(tableSuffix) < 2<<20
+			return err == nil && f.measureFiles(indexfs.TableSuffix) < 2<<20
 		})
-		f.requireSuccess(d.guard.getFailure())
+		f.requireSuccess(d.guard.GetFailure())
 	})
 }
 

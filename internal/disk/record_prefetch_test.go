@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/record"
 )
 
@@ -20,7 +21,7 @@ func TestBatchReadsItsRecordsInParallelFromASlowDrive(t *testing.T) {
 		var delaysReads atomic.Bool
 		var activeCount, overlapCount atomic.Int32
 		f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableSuffix) && delaysReads.Load() {
+			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, indexfs.TableSuffix) && delaysReads.Load() {
 				if activeCount.Add(1) > 1 {
 					overlapCount.Add(1)
 				}

@@ -121,7 +121,7 @@ func (h *Host) SampleShardFiles(id layout.DiskID, count int) ([]record.WriteID, 
 		}
 		newest[payloadCount%len(newest)] = previous
 		previous, payloadCount = record.WriteID(key), payloadCount+1
-		return d.guard.ctx.Err() == nil
+		return d.guard.Context().Err() == nil
 	})
 	rand.Shuffle(len(sampled), func(a, b int) { sampled[a], sampled[b] = sampled[b], sampled[a] })
 	if payloadCount <= count {

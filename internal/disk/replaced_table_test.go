@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shardwalk/internal/disk/indexfs"
 )
 
 // Pebble opens tables on demand, and an older index of the disk has intact tables of the same names.
@@ -25,7 +27,7 @@ func TestRunningDiskOpensNoTableOfARestoredDirectory(t *testing.T) {
 		f.requireSuccess(err)
 		tableCount := 0
 		for _, name := range names {
-			if !strings.HasSuffix(name, tableSuffix) {
+			if !strings.HasSuffix(name, indexfs.TableSuffix) {
 				continue
 			}
 			tableCount++

@@ -25,7 +25,7 @@ type scanPacer struct {
 }
 
 func (d *Disk) newScanPacer() *scanPacer {
-	return &scanPacer{Pacer: d.options.Background.NewPacer(background.ClassScan), ctx: d.guard.ctx}
+	return &scanPacer{Pacer: d.options.Background.NewPacer(background.ClassScan), ctx: d.guard.Context()}
 }
 
 // admitRecord returns false once the disk is offline.

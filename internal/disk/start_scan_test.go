@@ -16,6 +16,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 )
@@ -42,7 +43,7 @@ func startSlowScanFixture(t *testing.T) *slowScanFixture {
 	f := new(slowScanFixture)
 	var delaysReads atomic.Bool
 	f.hostFixture = newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableSuffix) && delaysReads.Load() {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, indexfs.TableSuffix) && delaysReads.Load() {
 			if time.Sleep(time.Millisecond); f.failsReads.Load() {
 				return syscall.EIO
 			}

@@ -50,7 +50,7 @@ func (h *Host) GetStatus() []Status {
 		if d == nil {
 			continue
 		}
-		if status.Err = d.guard.getFailure(); status.Err != nil {
+		if status.Err = d.guard.GetFailure(); status.Err != nil {
 			continue
 		}
 		current, usage := d.view.Load(), d.space.GetUsage()

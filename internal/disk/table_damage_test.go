@@ -11,14 +11,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/testkit/slowtest"
 )
 
 // countIntactKeys scans and looks up the keys of an index, and reports whether the index noticed any damage.
 func countIntactKeys(path string, keyCount int) (intactCount int, isDetected bool) {
-	guard := newGuardedFS(vfs.Default)
-	options := newPebbleOptions(guard, slog.New(slog.DiscardHandler))
+	guard := indexfs.NewGuard(vfs.Default)
+	options := indexfs.NewPebbleOptions(guard, slog.New(slog.DiscardHandler))
 	options.ReadOnly = true
 	database, err := pebble.Open(path, options)
 	if err != nil {
@@ -40,7 +41,7 @@ func countIntactKeys(path string, keyCount int) (intactCount int, isDetected boo
 			intactCount++
 		}
 	}
-	return intactCount, iterator.Close() != nil || err != nil || guard.getFailure() != nil
+	return intactCount, iterator.Close() != nil || err != nil || guard.GetFailure() != nil
 }
 
 // A real file system gets row blocks, which the tests on vfs.MemFS never see, and their footer has no checksum.
@@ -49,7 +50,7 @@ func TestDamagedRowTableIsDetectedOrHarmless(t *testing.T) {
 	const keyCount, footerSize = 20, 53
 	path := t.TempDir()
 	f := &hostFixture{TB: t}
-	database, err := pebble.Open(path, newPebbleOptions(newGuardedFS(vfs.Default), slog.New(slog.DiscardHandler)))
+	database, err := pebble.Open(path, indexfs.NewPebbleOptions(indexfs.NewGuard(vfs.Default), slog.New(slog.DiscardHandler)))
 	f.requireSuccess(err)
 	for index := range keyCount {
 		f.requireSuccess(database.Set(fmt.Appendf(nil, "r%02d", index), fmt.Append(nil, index), pebble.NoSync))

@@ -18,6 +18,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/indexfs"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -91,7 +92,7 @@ func TestIntermittentReadErrorsKeepTheIndex(t *testing.T) {
 			var readCount atomic.Int64
 			f := newHostFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
-				if isRead && strings.HasSuffix(operation.Path, tableSuffix) && isFailing.Load() && readCount.Add(1)%2 == 1 {
+				if isRead && strings.HasSuffix(operation.Path, indexfs.TableSuffix) && isFailing.Load() && readCount.Add(1)%2 == 1 {
 					return &fs.PathError{Op: "read", Path: operation.Path, Err: errno}
 				}
 				return nil

@@ -46,7 +46,7 @@ func (h *Host) watchDirectory(watched *directory) {
 		case duration == hangThreshold:
 			h.mutex.Lock()
 			if watched.disk != nil {
-				watched.disk.guard.fail(watched.checkResponsive())
+				watched.disk.guard.Fail(watched.checkResponsive())
 			}
 			h.recordFailureLocked(watched, watched.checkResponsive())
 			h.mutex.Unlock()

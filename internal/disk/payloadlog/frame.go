@@ -14,9 +14,10 @@ import (
 // A frame is a payload with a prefix that identifies it without the index (I18): a marker, a checksum of the rest
 // of the frame, the write id, and the sizes of the header and the shard.
 const (
-	frameMarker        = "\xf3\x9d"
-	frameChecksumEnd   = len(frameMarker) + 4
-	frameWriteIDEnd    = frameChecksumEnd + len(record.WriteID{})
+	frameMarker      = "\xf3\x9d"
+	frameChecksumEnd = len(frameMarker) + 4
+	frameWriteIDEnd  = frameChecksumEnd + len(record.WriteID{})
+	// MaxFramePrefixSize bounds the bytes that precede a payload's header.
 	MaxFramePrefixSize = uint64(frameWriteIDEnd + 6)
 	// MaxFrameSize exceeds the largest header, whose 10,000 parts have SHA-512 checksums, and any inline shard with its header.
 	MaxFrameSize = 1 << 20

@@ -62,6 +62,6 @@ func (f File) EncodeValue() []byte { return keyspace.AppendNumbers(nil, f.Size) 
 
 // Entry is an entry of keyspace.Payload.
 type Entry struct {
-	Id       record.WriteID
+	ID       record.WriteID
 	Location Location
 }

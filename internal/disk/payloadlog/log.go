@@ -24,20 +24,23 @@ const (
 	fileFormat = FilePrefix + "%06d.dat"
 	// WriteCategory marks the log's files for the file system.
 	WriteCategory vfs.DiskWriteCategory = "payload-log"
-	// MinFileSize and MaxFileSize bound a file, which holds about 1/fileDivisor of the log. The collector then has a choice
-	// of files, and a large disk has few.
-	MinFileSize = 1 << 20
-	MaxFileSize = 64 << 20
-	fileDivisor = 32
 	// WriteSize is the size from which the buffer is written.
 	WriteSize = 64 << 10
 	// maxIdleBufferSize is the capacity that a buffer may keep between batches.
 	maxIdleBufferSize = 512 << 10
 )
 
-// Log is the payload log of one boot. A file
-// is a series of frames, which only a salvage parses: the index locates each payload, and its reader verifies it.
-// Only the committer changes the log. Until a payload's file is synced, the journal has a copy of it.
+// A file holds about 1/fileDivisor of the log, within these bounds. The collector then has a choice
+// of files, and a large disk has few.
+const (
+	MinFileSize = 1 << 20
+	MaxFileSize = 64 << 20
+	fileDivisor = 32
+)
+
+// Log is the payload log of one boot. A file is a series of frames, which only a salvage parses: the index locates
+// each payload, and its reader verifies it. Only the committer changes the log.
+// Until a payload's file is synced, the journal has a copy of it.
 type Log struct {
 	fileSystem vfs.FS
 	directory  string

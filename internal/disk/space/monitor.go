@@ -17,7 +17,8 @@ const (
 	// RefreshInterval is the expected time between two calls of Monitor.Refresh.
 	RefreshInterval = 400 * time.Millisecond
 	// SmallBallastSize is the size of each of SmallBallastCount files for the index's own metadata, of which each open writes four files.
-	SmallBallastSize  = 64 << 10
+	SmallBallastSize = 64 << 10
+	// SmallBallastCount is enough for a few opens.
 	SmallBallastCount = 16
 	// LargeBallastSize is the size of the files that hold a flush, and the live payloads of one file of the payload log.
 	LargeBallastSize  = 1 << 20

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"shardwalk/internal/disk/indexfs"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -16,15 +18,15 @@ func TestFailedListingAtTheEndOfAnOpenFailsOnlyTheGuard(t *testing.T) {
 	closed := f.getDisk()
 	f.closeHost()
 	var isUnmounted atomic.Bool
-	guard := newGuardedFS(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	guard := indexfs.NewGuard(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isUnmounted.Load() || operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".log") {
 			isUnmounted.Store(true)
 			return fs.ErrNotExist
 		}
 		return nil
 	})))
-	database, err := pebble.Open(closed.getIndexPath(), newPebbleOptions(guard, closed.logger))
+	database, err := pebble.Open(closed.getIndexPath(), indexfs.NewPebbleOptions(guard, closed.logger))
 	f.requireSuccess(err)
 	defer database.Close()
-	f.requireError(guard.getFailure(), fs.ErrNotExist)
+	f.requireError(guard.GetFailure(), fs.ErrNotExist)
 }

@@ -1,4 +1,4 @@
-package disk
+package indexfs
 
 import (
 	"errors"
@@ -11,43 +11,24 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
 )
 
 const (
-	minMemTableSize = 2 << 20
-	maxMemTableSize = 4 << 20
-	// memTableCount is the number of memtables that a database usually holds. Pebble charges them to the block cache.
-	memTableCount = 2
+	// MinMemTableSize is the memtable size of NewPebbleOptions.
+	MinMemTableSize = 2 << 20
 )
 
-// computeMemTableSize saves memory on a node with a small cache, and compactions on the others.
-func computeMemTableSize(cacheBytes int64, diskCount int) int64 {
-	return min(max(cacheBytes/int64(max(diskCount, 1))/4, minMemTableSize), maxMemTableSize)
-}
-
-// staggerSize gives each disk of a set another size. They receive the same writes, so with equal sizes
-// they would all flush and compact at once, and no quorum could avoid the busy ones.
-// The index of an added node's root directory is the number of its drive, which can exceed setSize.
-func staggerSize(size uint64, index layout.DiskIndex, setSize int) uint64 {
-	return size - size/4*uint64(int(index)%setSize)/uint64(setSize)
-}
-
-func (d *Disk) getMemTableSize() uint64 {
-	return staggerSize(d.host.memTableSize, d.id.Index, d.options.Layout.SetSize())
-}
-
-// newPebbleOptions returns the options of an index. journal/decisions/disks/disk-engine.md and write-journal.md have the measurements behind them.
-func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
+// NewPebbleOptions returns the options of an index. journal/decisions/disks/disk-engine.md and write-journal.md have the measurements behind them.
+func NewPebbleOptions(guard *Guard, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 guard,
 		Logger:             pebbleLogger{guard, logger},
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		// The journal replaces it (checkpoint.go).
+		// The journal replaces it (disk/checkpoint.go).
 		DisableWAL:   true,
-		MemTableSize: minMemTableSize,
+		MemTableSize: MinMemTableSize,
 		// The committer bounds the memtables itself, because on a full disk it must refuse writes instead of blocking.
 		MemTableStopWritesThreshold: 1 << 10,
 		L0CompactionThreshold:       8,
@@ -67,7 +48,7 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 			},
 			BackgroundError: func(err error) {
 				if !errors.Is(err, diskapi.ErrFull) {
-					guard.fail(classifyIndexError(err))
+					guard.fail(ClassifyError(err))
 				}
 			},
 		},
@@ -103,8 +84,8 @@ func newPebbleOptions(guard *guardedFS, logger *slog.Logger) *pebble.Options {
 	return options
 }
 
-// flushIndex returns once all that was applied to database is in its tables, or guard has failed.
-func flushIndex(database *pebble.DB, guard *guardedFS) error {
+// Flush returns once all that was applied to database is in its tables, or guard has failed.
+func Flush(database *pebble.DB, guard *Guard) error {
 	flushed, err := database.AsyncFlush()
 	if err != nil {
 		return err
@@ -113,12 +94,12 @@ func flushIndex(database *pebble.DB, guard *guardedFS) error {
 	case <-flushed:
 	case <-guard.ctx.Done():
 	}
-	return guard.getFailure()
+	return guard.GetFailure()
 }
 
-// classifyIndexError marks an error that Pebble attributes to corruption. A missing file is none: the drive
+// ClassifyError marks an error that Pebble attributes to corruption. A missing file is none: the drive
 // may be unmounted, and otherwise the next open reports it.
-func classifyIndexError(err error) error {
+func ClassifyError(err error) error {
 	if pebble.IsCorruptionError(err) && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %v", keyspace.ErrCorrupt, err)
 	}
@@ -127,14 +108,14 @@ func classifyIndexError(err error) error {
 
 // pebbleLogger takes the disk offline where Pebble would end the process.
 type pebbleLogger struct {
-	guard  *guardedFS
+	guard  *Guard
 	logger *slog.Logger
 }
 
 func (pebbleLogger) Infof(string, ...any) {}
 
 func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	if l.guard.getFailure() == nil {
+	if l.guard.GetFailure() == nil {
 		l.logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
 	}
 }
@@ -142,4 +123,27 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 // Fatalf returns, which is safe only because the failed guard discards all further writes.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.guard.fail(fmt.Errorf("fatal index error: "+format, arguments...))
+}
+
+// ReadFlushedValue calls decode with the value of key in the tables of an index. It changes nothing.
+func ReadFlushedValue(fileSystem vfs.FS, indexPath string, key []byte, decode func([]byte) error) (err error) {
+	guard := NewGuard(fileSystem)
+	defer func() {
+		if err != nil { // The guard has seen every I/O error, so any other error is in the data.
+			guard.fail(fmt.Errorf("%w: %v", keyspace.ErrCorrupt, err))
+			err = guard.GetFailure()
+		}
+	}()
+	options := NewPebbleOptions(guard, slog.New(slog.DiscardHandler))
+	options.ReadOnly = true
+	database, err := pebble.Open(indexPath, options)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	value, closer, err := database.Get(key)
+	if err != nil {
+		return err
+	}
+	return errors.Join(decode(value), closer.Close())
 }

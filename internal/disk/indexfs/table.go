@@ -1,4 +1,4 @@
-package disk
+package indexfs
 
 import (
 	"context"
@@ -12,12 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const tableSuffix = ".sst"
-
-// verifyTable reads the footer and the properties of the table in file, and then runs verify unless that is
+// VerifyTable reads the footer and the properties of the table in file, and then runs verify unless that is
 // nil. It closes file. It turns a panic into damage: the footer has no checksum, and Pebble panics if its
 // version field names columnar blocks and the properties do not.
-func (g *guardedFS) verifyTable(ctx context.Context, file vfs.File, verify func(*sstable.Reader) error) (damage, err error) {
+func (g *Guard) VerifyTable(ctx context.Context, file vfs.File, verify func(*sstable.Reader) error) (damage, err error) {
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -27,7 +25,7 @@ func (g *guardedFS) verifyTable(ctx context.Context, file vfs.File, verify func(
 			damage, err = fmt.Errorf("%v", cause), readable.Close()
 		}
 	}()
-	options := newPebbleOptions(g, slog.New(slog.DiscardHandler))
+	options := NewPebbleOptions(g, slog.New(slog.DiscardHandler))
 	options.EnsureDefaults()
 	table, damage := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
 	if damage != nil {
@@ -40,13 +38,13 @@ func (g *guardedFS) verifyTable(ctx context.Context, file vfs.File, verify func(
 }
 
 // checkTableFooter keeps a damaged table from Pebble, whose panic would end the node again after every restart.
-func (g *guardedFS) checkTableFooter(path string) error {
+func (g *Guard) checkTableFooter(path string) error {
 	file, err := g.openForRead(path)
 	if err != nil {
 		return err
 	}
 	// An I/O error has failed the guard by now, so it is not taken for corruption.
-	damage, err := g.verifyTable(context.Background(), file, nil)
+	damage, err := g.VerifyTable(context.Background(), file, nil)
 	if damage != nil {
 		err = fmt.Errorf("%w: %s: %v", keyspace.ErrCorrupt, path, damage)
 	}

@@ -1,4 +1,6 @@
-package disk
+// Package indexfs has the file systems and the options under a disk's Pebble database. Pebble writes through a Guard, which
+// turns each I/O error or corruption into the failure of one disk, and never of the process. The Guard builds on a Tracker.
+package indexfs
 
 import (
 	"context"
@@ -19,11 +21,11 @@ import (
 	"shardwalk/internal/system/timing"
 )
 
-// guardedFS is the file system under one Pebble database. Pebble answers a failed WAL or MANIFEST write
+// Guard is the file system under one Pebble database. Pebble answers a failed WAL or MANIFEST write
 // with a panic or Logger.Fatalf, so no write error may reach it. The guard records the first error, and
 // from then on reports every write as successful without touching the directory, which stays as a crash
-// would leave it. A commit is therefore durable only if getFailure returns nil after it.
-type guardedFS struct {
+// would leave it. A commit is therefore durable only if GetFailure returns nil after it.
+type Guard struct {
 	vfs.FS
 	// ctx ends at the first failure, which is its cause.
 	ctx  context.Context
@@ -36,15 +38,23 @@ type guardedFS struct {
 	// manifestDamage is set during pebble.Open if that got a restored MANIFEST.
 	manifestDamage error
 	hasCreatedFile atomic.Bool
-	syncedManifest atomic.Pointer[manifestDigest]
+	syncedManifest atomic.Pointer[ManifestDigest]
 }
 
-func newGuardedFS(fileSystem vfs.FS) *guardedFS {
+// NewGuard returns a guard of fileSystem that has not failed.
+func NewGuard(fileSystem vfs.FS) *Guard {
 	ctx, fail := context.WithCancelCause(context.Background())
-	return &guardedFS{FS: fileSystem, ctx: ctx, fail: fail}
+	return &Guard{FS: fileSystem, ctx: ctx, fail: fail}
 }
 
-func (g *guardedFS) getFailure() error {
+// Context returns a context that ends at the first failure.
+func (g *Guard) Context() context.Context { return g.ctx }
+
+// Fail records cause, unless the guard has failed already.
+func (g *Guard) Fail(cause error) { g.fail(cause) }
+
+// GetFailure returns nil until the guard has failed, and then the first cause.
+func (g *Guard) GetFailure() error {
 	if g.ctx.Err() == nil {
 		return nil
 	}
@@ -52,7 +62,7 @@ func (g *guardedFS) getFailure() error {
 }
 
 // runWrite runs operation unless the guard has failed, and records its error.
-func (g *guardedFS) runWrite(operation func() error) {
+func (g *Guard) runWrite(operation func() error) {
 	if g.ctx.Err() != nil {
 		return
 	}
@@ -62,21 +72,21 @@ func (g *guardedFS) runWrite(operation func() error) {
 }
 
 // runAllocation is runWrite for an operation that needs space. Its error is nil or, for a compaction, diskapi.ErrFull.
-func (g *guardedFS) runAllocation(category vfs.DiskWriteCategory, operation func() error) (refusal error) {
+func (g *Guard) runAllocation(category vfs.DiskWriteCategory, operation func() error) (refusal error) {
 	const spaceRetryDelay, compactionRetryDelay = 200 * time.Millisecond, 10 * time.Second
 	g.runWrite(func() error {
 		err := operation()
 		if !drive.IsOutOfSpace(err) {
 			return err
 		}
-		if category == compactionWriteCategory {
+		if category == CompactionWriteCategory {
 			g.nextCompaction.Store(new(time.Now().Add(compactionRetryDelay)))
 			refusal = space.ConvertError(err)
 			return nil
 		}
-		g.waiterCount.Add(1)
-		defer g.waiterCount.Add(-1)
-		for drive.IsOutOfSpace(err) && g.waitsForSpace.Load() && g.sleepFor(spaceRetryDelay) {
+		endWait := g.BeginWaitForSpace()
+		defer endWait()
+		for drive.IsOutOfSpace(err) && g.waitsForSpace.Load() && g.SleepFor(spaceRetryDelay) {
 			err = operation()
 		}
 		return err
@@ -84,13 +94,23 @@ func (g *guardedFS) runAllocation(category vfs.DiskWriteCategory, operation func
 	return refusal
 }
 
-func (g *guardedFS) isWaitingForSpace() bool { return g.waiterCount.Load() > 0 }
+// EnableWaitForSpace follows the open of the index. A flush then waits while the file system is full, instead of failing the guard.
+func (g *Guard) EnableWaitForSpace() { g.waitsForSpace.Store(true) }
 
-// sleepFor returns false at once when the guard fails.
-func (g *guardedFS) sleepFor(duration time.Duration) bool { return timing.Sleep(g.ctx, duration) }
+// BeginWaitForSpace makes IsWaitingForSpace true until end is called.
+func (g *Guard) BeginWaitForSpace() (end func()) {
+	g.waiterCount.Add(1)
+	return func() { g.waiterCount.Add(-1) }
+}
+
+// IsWaitingForSpace reports whether a write of Pebble is blocked by a full file system.
+func (g *Guard) IsWaitingForSpace() bool { return g.waiterCount.Load() > 0 }
+
+// SleepFor returns false at once when the guard fails.
+func (g *Guard) SleepFor(duration time.Duration) bool { return timing.Sleep(g.ctx, duration) }
 
 // recordReadError records err unless it is a regular outcome of a read, and returns it.
-func (g *guardedFS) recordReadError(err error) error {
+func (g *Guard) recordReadError(err error) error {
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) {
 		g.fail(err)
 	}
@@ -100,9 +120,9 @@ func (g *guardedFS) recordReadError(err error) error {
 // refuseTableRead returns the guard's failure after a delay, or nil at once if there is none. Pebble repeats a
 // compaction or a scan of table statistics as soon as one of its reads fails, so without the delay it would use a
 // whole core until the database is closed, which waits for any sync in progress.
-func (g *guardedFS) refuseTableRead() error {
+func (g *Guard) refuseTableRead() error {
 	const retryDelay = 10 * time.Millisecond
-	err := g.getFailure()
+	err := g.GetFailure()
 	if err != nil {
 		time.Sleep(retryDelay)
 	}
@@ -110,9 +130,9 @@ func (g *guardedFS) refuseTableRead() error {
 }
 
 // openForWrite returns the file from open or, after a failure, a file whose writes are discarded.
-func (g *guardedFS) openForWrite(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
+func (g *Guard) openForWrite(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	err := errClosed
+	err := fs.ErrClosed
 	if refusal := g.runAllocation(category, func() error { file, err = open(); return err }); refusal != nil {
 		return nil, refusal
 	}
@@ -124,37 +144,42 @@ func (g *guardedFS) openForWrite(category vfs.DiskWriteCategory, open func() (vf
 	return &guardedFile{File: file, guard: g, category: category}, nil
 }
 
-func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if next := g.nextCompaction.Load(); next != nil && category == compactionWriteCategory {
-		g.sleepFor(time.Until(*next))
+// Create waits until a refused compaction may be retried. A MANIFEST gets a copy of its tail.
+func (g *Guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if next := g.nextCompaction.Load(); next != nil && category == CompactionWriteCategory {
+		g.SleepFor(time.Until(*next))
 	}
 	g.hasCreatedFile.Store(true)
 	file, err := g.openForWrite(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
-	if err == nil && strings.HasPrefix(g.PathBase(name), manifestPrefix) {
+	if err == nil && strings.HasPrefix(g.PathBase(name), ManifestPrefix) {
 		file = &manifestFile{File: file, guard: g, path: name}
 	}
 	return file, err
 }
 
-func (g *guardedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+// OpenReadWrite returns a file whose writes are discarded after a failure.
+func (g *Guard) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return g.openForWrite(category, func() (vfs.File, error) { return g.FS.OpenReadWrite(name, category, options...) })
 }
 
-func (g *guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// ReuseForWrite returns a file whose writes are discarded after a failure.
+func (g *Guard) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return g.openForWrite(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
 }
 
-func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
+// OpenDir returns a directory whose syncs are discarded after a failure.
+func (g *Guard) OpenDir(name string) (vfs.File, error) {
 	return g.openForWrite(vfs.WriteCategoryUnspecified, func() (vfs.File, error) { return g.FS.OpenDir(name) })
 }
 
-func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasPrefix(g.PathBase(name), manifestPrefix) {
+// Open restores a damaged tail of a MANIFEST, and checks the footer of a table.
+func (g *Guard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(g.PathBase(name), ManifestPrefix) {
 		if content := g.restoreManifest(name); content != nil {
 			return vfs.NewMemFile(content), nil
 		}
 	}
-	if !strings.HasSuffix(name, tableSuffix) {
+	if !strings.HasSuffix(name, TableSuffix) {
 		return g.openForRead(name, options...)
 	}
 	if err := g.refuseTableRead(); err != nil {
@@ -169,19 +194,20 @@ func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	return g.openForRead(name, options...)
 }
 
-func (g *guardedFS) openForRead(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (g *Guard) openForRead(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := g.FS.Open(name, options...)
 	if err != nil {
 		return nil, g.recordReadError(err)
 	}
-	if !strings.HasSuffix(name, tableSuffix) {
+	if !strings.HasSuffix(name, TableSuffix) {
 		// After a failed sync of the MANIFEST, Linux keeps pages in its cache that the device never stored.
 		drive.EvictCachedPages(file)
 	}
 	return &guardedFile{File: file, guard: g}, nil
 }
 
-func (g *guardedFS) List(directory string) ([]string, error) {
+// List records its error, and hides it once Pebble has created a file.
+func (g *Guard) List(directory string) ([]string, error) {
 	names, err := g.FS.List(directory)
 	// pebble.Open lists its obsolete files last. If that failed, the goroutines that its flush has started would outlive
 	// the file cache, and panic.
@@ -192,12 +218,14 @@ func (g *guardedFS) List(directory string) ([]string, error) {
 	return names, err
 }
 
-func (g *guardedFS) Stat(name string) (vfs.FileInfo, error) {
+// Stat records its error.
+func (g *Guard) Stat(name string) (vfs.FileInfo, error) {
 	info, err := g.FS.Stat(name)
 	return info, g.recordReadError(err)
 }
 
-func (g *guardedFS) Lock(name string) (io.Closer, error) {
+// Lock fails the guard if the lock is not available.
+func (g *Guard) Lock(name string) (io.Closer, error) {
 	lock, err := g.FS.Lock(name)
 	if err != nil {
 		g.fail(fmt.Errorf("lock %s (is another process using this disk?): %w", name, err))
@@ -205,12 +233,14 @@ func (g *guardedFS) Lock(name string) (io.Closer, error) {
 	return lock, err
 }
 
-func (g *guardedFS) Link(oldName, newName string) error {
+// Link records its error, and returns nil.
+func (g *Guard) Link(oldName, newName string) error {
 	g.runWrite(func() error { return g.FS.Link(oldName, newName) })
 	return nil
 }
 
-func (g *guardedFS) Remove(name string) error {
+// Remove records its error unless the file is missing or has a damaged inode, and returns nil.
+func (g *Guard) Remove(name string) error {
 	g.runWrite(func() error { return markLastLogFlushed(g.FS, name) })
 	g.runWrite(func() error {
 		if err := drive.IgnoreNotExist(g.FS.Remove(name)); err != nil && !drive.HasDamagedInode(g.FS, name) {
@@ -221,27 +251,30 @@ func (g *guardedFS) Remove(name string) error {
 	return nil
 }
 
-func (g *guardedFS) RemoveAll(name string) error {
+// RemoveAll records its error, and returns nil.
+func (g *Guard) RemoveAll(name string) error {
 	g.runWrite(func() error { return g.FS.RemoveAll(name) })
 	return nil
 }
 
-func (g *guardedFS) Rename(oldName, newName string) error {
+// Rename records its error, and returns nil.
+func (g *Guard) Rename(oldName, newName string) error {
 	g.runWrite(func() error { return g.FS.Rename(oldName, newName) })
 	return nil
 }
 
-func (g *guardedFS) MkdirAll(directory string, mode os.FileMode) error {
+// MkdirAll records its error, and returns nil.
+func (g *Guard) MkdirAll(directory string, mode os.FileMode) error {
 	g.runWrite(func() error { return g.FS.MkdirAll(directory, mode) })
 	return nil
 }
 
-func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
+func (g *Guard) Unwrap() vfs.FS { return g.FS }
 
-// guardedFile is a file of a guardedFS.
+// guardedFile is a file of a Guard.
 type guardedFile struct {
 	vfs.File
-	guard    *guardedFS
+	guard    *Guard
 	category vfs.DiskWriteCategory
 }
 

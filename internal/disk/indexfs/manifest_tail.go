@@ -1,4 +1,4 @@
-package disk
+package indexfs
 
 import (
 	"bytes"
@@ -22,16 +22,14 @@ import (
 // of the two writes is torn, the other file has every edit on which Pebble has acted.
 
 const (
-	manifestPrefix   = "MANIFEST-"
-	manifestTailName = "manifest-tail"
-	// manifestTailSize is constant, so that rewriting the copy allocates nothing.
-	manifestTailSize = 2 * drive.SectorSize
+	// ManifestTailSize is constant, so that rewriting the copy allocates nothing.
+	ManifestTailSize = 2 * drive.SectorSize
 )
 
 // manifestFile is a MANIFEST that is open for writing.
 type manifestFile struct {
 	vfs.File
-	guard *guardedFS
+	guard *Guard
 	path  string
 	// tail has the bytes from tailOffset on, which is the start of a sector.
 	tail       []byte
@@ -40,15 +38,15 @@ type manifestFile struct {
 	hasher xxh3.Hasher
 }
 
-// manifestDigest describes the synced part of a MANIFEST.
-type manifestDigest struct {
-	path     string
+// ManifestDigest describes the synced part of a MANIFEST.
+type ManifestDigest struct {
+	Path     string
 	size     int
 	checksum uint64
 }
 
-func (g *guardedFS) getManifestTailPath(manifestPath string) string {
-	return g.PathJoin(g.PathDir(manifestPath), manifestTailName)
+func (g *Guard) getManifestTailPath(manifestPath string) string {
+	return g.PathJoin(g.PathDir(manifestPath), ManifestTailName)
 }
 
 func (m *manifestFile) Write(data []byte) (int, error) {
@@ -63,10 +61,10 @@ func (m *manifestFile) Sync() error {
 	if err := m.File.Sync(); err != nil {
 		return err
 	}
-	if m.guard.getFailure() == nil {
-		m.guard.syncedManifest.Store(&manifestDigest{m.path, m.tailOffset + len(m.tail), m.hasher.Sum64()})
+	if m.guard.GetFailure() == nil {
+		m.guard.syncedManifest.Store(&ManifestDigest{m.path, m.tailOffset + len(m.tail), m.hasher.Sum64()})
 	}
-	content := make([]byte, manifestTailSize)
+	content := make([]byte, ManifestTailSize)
 	copy(content[8:], keyspace.AppendField(keyspace.AppendField(keyspace.AppendNumbers(nil, uint64(m.tailOffset)), []byte(m.guard.PathBase(m.path))), m.tail))
 	binary.LittleEndian.PutUint64(content, xxh3.Hash(content[8:]))
 	file, err := m.guard.OpenReadWrite(m.guard.getManifestTailPath(m.path), vfs.WriteCategoryUnspecified)
@@ -77,10 +75,10 @@ func (m *manifestFile) Sync() error {
 	return errors.Join(err, file.SyncData(), file.Close())
 }
 
-// readManifestTail returns the copy in the index directory, and the name of its MANIFEST. That is empty if the copy is missing or damaged.
-func (g *guardedFS) readManifestTail(directory string) (tailOffset int, name string, tail []byte) {
-	stored, _ := g.readUnguarded(g.PathJoin(directory, manifestTailName), manifestTailSize) // The next sync replaces a damaged copy.
-	if len(stored) != manifestTailSize || binary.LittleEndian.Uint64(stored) != xxh3.Hash(stored[8:]) {
+// ReadManifestTail returns the copy in the index directory, and the name of its MANIFEST. That is empty if the copy is missing or damaged.
+func (g *Guard) ReadManifestTail(directory string) (tailOffset int, name string, tail []byte) {
+	stored, _ := g.ReadUnguarded(g.PathJoin(directory, ManifestTailName), ManifestTailSize) // The next sync replaces a damaged copy.
+	if len(stored) != ManifestTailSize || binary.LittleEndian.Uint64(stored) != xxh3.Hash(stored[8:]) {
 		return 0, "", nil
 	}
 	fields := keyspace.Reader{Remaining: stored[8:]}
@@ -88,16 +86,16 @@ func (g *guardedFS) readManifestTail(directory string) (tailOffset int, name str
 }
 
 // restoreManifest returns the synced content of the MANIFEST at path if its tail is damaged and has an intact copy, and otherwise nil.
-func (g *guardedFS) restoreManifest(path string) []byte {
-	tailOffset, name, tail := g.readManifestTail(g.PathDir(path))
+func (g *Guard) restoreManifest(path string) []byte {
+	tailOffset, name, tail := g.ReadManifestTail(g.PathDir(path))
 	if name == "" {
 		return nil
 	}
-	content, readErr := g.readUnguarded(path, math.MaxInt)
+	content, readErr := g.ReadUnguarded(path, math.MaxInt)
 	if name != g.PathBase(path) || readErr == nil && bytes.HasPrefix(content[min(tailOffset, len(content)):], tail) {
 		return nil
 	}
-	content, err := g.readUnguarded(path, tailOffset)
+	content, err := g.ReadUnguarded(path, tailOffset)
 	if err != nil || len(content) < tailOffset {
 		return nil
 	}
@@ -105,9 +103,15 @@ func (g *guardedFS) restoreManifest(path string) []byte {
 	return append(content, tail...)
 }
 
-// verifyManifest compares a MANIFEST on the device with what Pebble has synced. Pebble itself reads it only at an open.
-func (g *guardedFS) verifyManifest(synced *manifestDigest) (damage, err error) {
-	content, err := g.readUnguarded(synced.path, synced.size)
+// GetManifestDamage returns nil unless pebble.Open has got a MANIFEST whose tail was restored.
+func (g *Guard) GetManifestDamage() error { return g.manifestDamage }
+
+// GetSyncedManifest describes the MANIFEST at its last sync, and is nil before the first.
+func (g *Guard) GetSyncedManifest() *ManifestDigest { return g.syncedManifest.Load() }
+
+// VerifyManifest compares a MANIFEST on the device with what Pebble has synced. Pebble itself reads it only at an open.
+func (g *Guard) VerifyManifest(synced *ManifestDigest) (damage, err error) {
+	content, err := g.ReadUnguarded(synced.Path, synced.size)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, err
@@ -117,8 +121,8 @@ func (g *guardedFS) verifyManifest(synced *manifestDigest) (damage, err error) {
 	return err, nil
 }
 
-// readUnguarded returns at most limit bytes of a file, from the device. An error does not fail the guard.
-func (g *guardedFS) readUnguarded(path string, limit int) ([]byte, error) {
+// ReadUnguarded returns at most limit bytes of a file, from the device. An error does not fail the guard.
+func (g *Guard) ReadUnguarded(path string, limit int) ([]byte, error) {
 	file, err := g.FS.Open(path)
 	if err != nil {
 		return nil, err
