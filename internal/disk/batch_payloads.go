@@ -158,7 +158,7 @@ func (b *batch) releaseSegments(id record.WriteID) error {
 		return err
 	}
 	segments, err := keyspace.DecodeSegments(value)
-	b.disk.shards.pin(id, segments)
+	b.disk.shards.Pin(id, segments)
 	b.pinned = append(b.pinned, id)
 	b.setTracked(b.encodeWriteID(keyspace.Segments, id), nil)
 	return err

@@ -3,14 +3,13 @@ package disk
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
-	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/shardfiles"
 	"shardwalk/internal/record"
 )
 
@@ -77,7 +76,7 @@ func (c ChildCopy) CollectShardFiles() error {
 		return err
 	}
 	defer c.disk.release()
-	return c.disk.containError(c.disk.shards.collectExpired())
+	return c.disk.containError(c.disk.shards.CollectExpired())
 }
 
 // StoreProgress syncs progress.
@@ -108,7 +107,7 @@ func (c ChildCopy) ListMissingPayloads(after record.WriteID, limit int) ([]diska
 // HasShardFiles reports whether the copy holds a whole payload with shard files under the write id.
 func (c ChildCopy) HasShardFiles(id record.WriteID) (bool, error) {
 	found, err := c.disk.lookUpReferences(id)
-	return len(found.segments) > 0 && !found.isMissing, err
+	return len(found.Segments) > 0 && !found.IsMissing, err
 }
 
 // WriteSegment writes a part of a shard file, and releases data. StoreWrites syncs the file.
@@ -141,12 +140,7 @@ func (c ChildCopy) LinkSegment(h *Host, parent layout.DiskID, segment diskapi.Se
 	if err != nil {
 		return false
 	}
-	shards, id := &c.disk.shards, segment.WriteID
-	shards.pinAndWait(id, []diskapi.Segment{{Index: segment.Index}})
-	defer shards.unpin(id, unpreparedTimeout)
-	path := shards.getPath(shards.generation, id, segment.Index)
-	return errors.Join(c.disk.verifyDirectory(), shards.createDirectory(id)) == nil && drive.IgnoreNotExist(shards.fileSystem.Remove(path)) == nil &&
-		shards.fileSystem.Link(source.shards.findPath(id, segment.Index), path) == nil
+	return c.disk.shards.LinkFromStore(source.shards, segment)
 }
 
 // StoreWrites syncs writes, whatever versions the disk has. Their shard files must have been written or linked.
@@ -160,9 +154,9 @@ func (c ChildCopy) StoreWrites(ctx context.Context, writes []CopiedWrite) error 
 		write := &writes[index]
 		size += len(write.Key) + len(write.Payload.Header) + len(write.Payload.Shard)
 		if id := write.Record.Version.WriteID; len(write.Segments) > 0 {
-			d.shards.pinAndWait(id, write.Segments)
-			defer d.shards.unpin(id, supersededGracePeriod)
-			missing, err := d.shards.syncSegments(id, write.Segments, false)
+			d.shards.PinAndWait(id, write.Segments)
+			defer d.shards.Unpin(id, shardfiles.GracePeriod)
+			missing, err := d.shards.SyncSegments(id, write.Segments, false)
 			if err != nil {
 				return err
 			}

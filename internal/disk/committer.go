@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/rpc"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/space"
 	"shardwalk/internal/record"
 )
@@ -258,7 +259,7 @@ func (b *batch) applyMutations(mutations []mutation) error {
 		entrySize += min(mutations[index].size, minSyncedPayloadSize) + operationOverhead
 	}
 	roomErr := b.makeRoom(entrySize)
-	if roomErr != nil && !isRefusal(roomErr) {
+	if roomErr != nil && !diskapi.IsRefusal(roomErr) {
 		return roomErr
 	}
 	b.disk.refusesRecords.Store(roomErr != nil || b.isIndexFull)
@@ -282,7 +283,7 @@ func (b *batch) applyMutations(mutations []mutation) error {
 		default:
 			b.applyMutation(applied)
 		}
-		if applied.refusal != nil && !isRefusal(applied.refusal) {
+		if applied.refusal != nil && !diskapi.IsRefusal(applied.refusal) {
 			return applied.refusal
 		}
 	}

@@ -62,8 +62,8 @@ func (d *Disk) listChangedPaths(indexNames []string) (paths []string) {
 	addEntries(d.path)
 	addEntries(d.getIndexPath())
 	remainingCount := maxUnchangedShardCount
-	for generation := range d.shards.generation + 1 {
-		root := d.shards.getGenerationPath(generation)
+	for generation := range d.shards.CountGenerations() {
+		root := d.shards.GetGenerationPath(generation)
 		names, _ := d.fileSystem.List(root)
 		for _, name := range names {
 			if directory := d.fileSystem.PathJoin(root, name); len(paths) <= drive.MaxSyncedEntryCount && (addIfChanged(directory) || remainingCount > 0) {

@@ -137,7 +137,7 @@ func readAfterInPlaceRestore(t *testing.T, subdirectory string) string {
 	f.startVoting()
 	written := newWrite("key", record.KindObject, 1)
 	f.requireSuccess(f.tryWriteLargeObject(written))
-	shardPath := f.getDisk().shards.getPath(0, written.getID(), 0)
+	shardPath := f.getDisk().shards.GetPath(0, written.getID(), 0)
 	f.restart()
 	f.closeHost()
 

@@ -12,6 +12,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/shardfiles"
 	"shardwalk/internal/record"
 )
 
@@ -99,7 +100,11 @@ func (d *Disk) DropOutOfRangeKeys(ctx context.Context, throttle func(deletedCoun
 		}
 		d.dropProgress.Store(&dropProgress{next, ownCount})
 		d.droppedTombstones.Add(uint64(len(outOfRange)))
-		d.shards.expireUnlessStreaming(outOfRange)
+		deadline := time.Now()
+		if d.isStreaming() { // A download may still read one of the files.
+			deadline = deadline.Add(shardfiles.GracePeriod)
+		}
+		d.shards.ShortenDeadlines(outOfRange, deadline)
 	}
 	if err := errors.Join(throttle(0, int(d.view.Load().liveRecords)), d.reclaimSpace(ctx)); err != nil {
 		return err
@@ -114,40 +119,6 @@ func (d *Disk) DropOutOfRangeKeys(ctx context.Context, throttle func(deletedCoun
 	return err
 }
 
-// expireUnlessStreaming ends the grace period of the files of dropped, unless some download may still read one.
-func (s *shardStore) expireUnlessStreaming(dropped []diskapi.Change) {
-	deadline := time.Now()
-	if s.disk.isStreaming() {
-		deadline = deadline.Add(supersededGracePeriod)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, change := range dropped {
-		if released := s.candidates[change.Record.Version.WriteID]; released != nil {
-			// The files of an unfinished rebuild have a far later deadline.
-			if released.deadline.After(deadline) {
-				released.deadline = deadline
-			}
-			s.extendReclaimLocked(released)
-		}
-	}
-}
-
-// extendReclaimLocked makes isReclaimed wait for a collection after the present deadline of unreferenced.
-func (s *shardStore) extendReclaimLocked(unreferenced *candidate) {
-	if unreferenced.deadline.After(s.reclaimDeadline) {
-		s.reclaimDeadline = unreferenced.deadline
-	}
-}
-
-// isReclaimed reports whether the files of dropped out-of-range keys, also those of an earlier boot, have been collected.
-// It does not wait for a file that a download has used since, because that could go on without a limit.
-func (s *shardStore) isReclaimed() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.hasRunMaintenance.Load() && (s.reclaimDeadline.IsZero() || s.reclaimDeadline.Before(s.collectedUntil))
-}
-
 // reclaimSpace compacts the index, and waits for the maintenance to collect payloads and shard files. It would
 // otherwise tolerate more garbage than a move leaves, and the drive would stay as full as it was.
 func (d *Disk) reclaimSpace(ctx context.Context) error {
@@ -156,11 +127,11 @@ func (d *Disk) reclaimSpace(ctx context.Context) error {
 	}
 	err := d.containError(d.compactAfterRemovals(&d.droppedTombstones, 1, keyspace.Payload, keyspace.State))
 	d.release()
-	if err != nil && !isRefusal(err) {
+	if err != nil && !diskapi.IsRefusal(err) {
 		return err
 	}
 	d.droppedPayloads.Store(0)
-	for d.isReclaimDue.Store(true); d.isReclaimDue.Load() || !d.shards.isReclaimed(); {
+	for d.isReclaimDue.Store(true); d.isReclaimDue.Load() || !d.shards.IsReclaimed(); {
 		select {
 		case <-time.After(healthCheckInterval / 4):
 		case <-ctx.Done():

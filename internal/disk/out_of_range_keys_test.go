@@ -13,6 +13,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/shardfiles"
 	"shardwalk/internal/record"
 )
 
@@ -43,7 +44,7 @@ func (f *hostFixture) requireDropDeletesFiles(outOfRange []testWrite) {
 	d := f.getChildDisk()
 	f.requireSuccess(d.DropOutOfRangeKeys(f.Context(), func(int, int) error { return nil }))
 	for _, dropped := range outOfRange {
-		_, err := d.fileSystem.Stat(d.shards.getPath(0, dropped.getID(), 0))
+		_, err := d.fileSystem.Stat(d.shards.GetPath(0, dropped.getID(), 0))
 		requireEqual(f, "the file of an out-of-range key exists", err == nil, false)
 	}
 }
@@ -110,7 +111,7 @@ func TestDropOfOutOfRangeKeysMeasuresTheFreedSpace(t *testing.T) {
 	})
 }
 
-// A rebuild that a full drive has interrupted leaves its files a deadline of unpreparedTimeout.
+// A rebuild that a full drive has interrupted leaves its files a deadline of shardfiles.UnpreparedTimeout.
 func TestDropOfOutOfRangeKeysDoesNotWaitForAnUnfinishedRebuild(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -118,14 +119,14 @@ func TestDropOfOutOfRangeKeysDoesNotWaitForAnUnfinishedRebuild(t *testing.T) {
 		for number := range uint64(16) {
 			missing := newWrite(fmt.Sprint("missing", number), record.KindObject, 100+number)
 			f.mutate(func(b *batch) { f.requireSuccess(b.replaceRecord(missing.key, missing.record)) })
-			f.getDisk().shards.pin(missing.getID(), nil)
-			f.getDisk().shards.unpin(missing.getID(), unpreparedTimeout)
+			f.getDisk().shards.Pin(missing.getID(), nil)
+			f.getDisk().shards.Unpin(missing.getID(), shardfiles.UnpreparedTimeout)
 		}
 		outOfRange := f.splitLargeObjects()
 		d, startTime := f.getChildDisk(), time.Now()
 		d.lastSegmentUse.Store(&startTime)
 		f.requireDropDeletesFiles(outOfRange)
-		requireEqual(t, "the drop took less than 2 grace periods", time.Since(startTime) < 2*supersededGracePeriod, true)
+		requireEqual(t, "the drop took less than 2 grace periods", time.Since(startTime) < 2*shardfiles.GracePeriod, true)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/payloadlog"
 	"shardwalk/internal/disk/space"
@@ -80,7 +81,7 @@ func (c *payloadCollector) collectIfDue() error {
 			return err
 		}
 	}
-	if err := c.disk.migrateIndexedPayloads(); err != nil && !isRefusal(err) {
+	if err := c.disk.migrateIndexedPayloads(); err != nil && !diskapi.IsRefusal(err) {
 		return err
 	}
 	for c.disk.guard.Context().Err() == nil && !time.Now().Before(c.nextRound) {

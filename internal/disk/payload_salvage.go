@@ -101,7 +101,7 @@ func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
 func (d *Disk) mutateSalvage(count int, apply func(*batch) error) error {
 	for {
 		_, err := d.waitForMutation(d.guard.Context(), count*salvagedEntrySize, apply)
-		if !isRefusal(err) || !d.guard.SleepFor(healthCheckInterval) {
+		if !diskapi.IsRefusal(err) || !d.guard.SleepFor(healthCheckInterval) {
 			return err
 		}
 	}

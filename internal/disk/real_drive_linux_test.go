@@ -131,11 +131,9 @@ func (f *hostFixture) requireDeletesFreeSpace(stored []testWrite, fill func()) {
 		}
 	}
 	f.waitUntil("the disk has space again", func() bool {
-		d.shards.mutex.Lock()
-		for _, dropped := range d.shards.candidates {
-			dropped.deadline = time.Now().Add(-time.Hour)
+		for _, written := range stored {
+			d.shards.ShortenDeadlines([]diskapi.Change{{Record: written.record}}, time.Now().Add(-time.Hour))
 		}
-		d.shards.mutex.Unlock()
 		return f.tryWrite(newWrite("new", record.KindObject, 2*firstDeleteCounter)) == nil
 	})
 	for index := 0; index < len(stored); index += 4 {

@@ -8,6 +8,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/shardfiles"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 )
@@ -48,8 +49,8 @@ func TestWritesThatAShardFileHasLostDoNotCount(t *testing.T) {
 					f.writeBack(written, 1)
 				}
 				f.requireSuccess(f.tryWriteSegment(written, 0, 0, "da"))
-				time.Sleep(2 * idleWriterTimeout)
-				if path := f.getDisk().shards.findPath(request.WriteID, 0); isTruncated {
+				time.Sleep(2 * shardfiles.IdleWriterTimeout)
+				if path := f.getDisk().shards.FindPath(request.WriteID, 0); isTruncated {
 					f.requireSuccess(damagefs.New(memory).Apply(damagefs.Truncate, path, 1, 1))
 				} else {
 					f.requireSuccess(memory.Remove(path))

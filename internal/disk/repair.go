@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
+	"shardwalk/internal/disk/shardfiles"
 	"shardwalk/internal/record"
 )
 
@@ -82,7 +83,7 @@ func (h *Host) FindLostShardFiles(id layout.DiskID, after record.WriteID, limit 
 	var incomplete []record.WriteID
 	err = d.scanKeyspace(keyspace.Segments, append(after[:], 0), func(key, value []byte) bool {
 		segments, _ := keyspace.DecodeSegments(value) // The next use of the payload reports a malformed list.
-		if !d.shards.hasFiles(record.WriteID(key), segments) {
+		if !d.shards.HasFiles(record.WriteID(key), segments) {
 			incomplete = append(incomplete, record.WriteID(key))
 		}
 		if limit -= max(len(segments), 1); limit <= 0 {
@@ -91,8 +92,8 @@ func (h *Host) FindLostShardFiles(id layout.DiskID, after record.WriteID, limit 
 		return limit > 0
 	})
 	for index := 0; index < len(incomplete) && err == nil; index++ {
-		var found references
-		if found, err = d.lookUpReferences(incomplete[index]); len(found.segments) > 0 && !found.isMissing {
+		var found shardfiles.References
+		if found, err = d.lookUpReferences(incomplete[index]); len(found.Segments) > 0 && !found.IsMissing {
 			lost = append(lost, incomplete[index])
 		}
 	}

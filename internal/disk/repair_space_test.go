@@ -42,7 +42,7 @@ func TestRepairsGetSpaceBeforeClients(t *testing.T) {
 			setAvailable(1 << 30)
 			f.restart()
 			damaged, missing, added := newWrite("damaged", record.KindObject, 1), newWrite("missing", record.KindObject, 2), newWrite("added", record.KindObject, 3)
-			f.requireSuccess(errors.Join(f.tryWriteLargeObject(damaged), memory.Remove(f.getDisk().shards.findPath(damaged.getID(), 0))))
+			f.requireSuccess(errors.Join(f.tryWriteLargeObject(damaged), memory.Remove(f.getDisk().shards.FindPath(damaged.getID(), 0))))
 			large := missing
 			large.record.Size = 300 << 20
 			f.writeBack(large, 2)

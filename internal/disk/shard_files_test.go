@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/disk/shardfiles"
 	"shardwalk/internal/record"
 )
 
@@ -96,17 +97,17 @@ func TestSupersededFileOutlivesItsReaderAndNotItsLink(t *testing.T) {
 		original := newWrite("a", record.KindObject, 1)
 		f.requireSuccess(f.tryWriteSegment(original, 1, 0, "junk"))
 		f.requireSuccess(f.tryWriteLargeObject(original))
-		time.Sleep(2 * supersededGracePeriod)
+		time.Sleep(2 * shardfiles.GracePeriod)
 		requireEqual(t, "unlisted file", f.readSegment(original, 1), "missing")
 		copied := f.write("b", record.KindObject, 2, diskapi.Segment{Index: 7, Size: 4, LinkFrom: &diskapi.SegmentID{WriteID: original.getID()}})
 		f.write("a", record.KindTombstone, 3)
 		for range 5 {
-			time.Sleep(supersededGracePeriod - time.Second)
+			time.Sleep(shardfiles.GracePeriod - time.Second)
 			requireEqual(t, "file that is being read", f.readSegment(original, 0), "data")
 		}
-		time.Sleep(2 * supersededGracePeriod)
+		time.Sleep(2 * shardfiles.GracePeriod)
 		requireEqual(t, "superseded file", f.readSegment(original, 0), "missing")
-		requireEqual(t, "candidates", len(f.getDisk().shards.candidates), 0)
+		requireEqual(t, "candidates", f.getDisk().shards.CountCandidates(), 0)
 		f.restartAfterPowerLoss(memory)
 		requireEqual(t, "link", f.readSegment(copied, 7), "data")
 	})
@@ -129,7 +130,7 @@ func TestOnlyUnreferencedFilesAreCollected(t *testing.T) {
 				f.openHost()
 				f.startVoting()
 			}
-			time.Sleep(unpreparedTimeout + time.Minute)
+			time.Sleep(shardfiles.UnpreparedTimeout + time.Minute)
 			actual := [4]string{f.readSegment(unprepared, 0), f.readSegment(prepared, 0), f.readSegment(superseded, 0), f.readSegment(committed, 0)}
 			requireEqual(t, fmt.Sprintf("restarts=%t: files", restarts), actual, [4]string{"missing", "data", "missing", "data"})
 		})

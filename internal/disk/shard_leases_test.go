@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/disk/shardfiles"
 	"shardwalk/internal/record"
 )
 
@@ -21,7 +22,7 @@ func TestDiskWaitsForRenewalsAfterAGapInItsCollections(t *testing.T) {
 		f.mutate(func(b *batch) { b.isVoting = true })
 		time.Sleep(6 * time.Second)
 		requireEqual(t, "file before the next renewal is due", f.readSegment(deleted, 0), "data")
-		time.Sleep(2 * supersededGracePeriod)
+		time.Sleep(2 * shardfiles.GracePeriod)
 		requireEqual(t, "file without a renewal", f.readSegment(deleted, 0), "missing")
 	})
 }

@@ -19,7 +19,7 @@ import (
 
 var _ = registerMutations([]mutation{
 	{"deleted shard files await the scrub", "TestDeletedShardFilesAreRebuilt", []sourceEdit{
-		{"disk/repair.go", "if !d.shards.hasFiles(", "if false && !d.shards.hasFiles("},
+		{"disk/repair.go", "if !d.shards.HasFiles(", "if false && !d.shards.HasFiles("},
 	}},
 	{"a disk without its file is a witness", "TestDeletedShardFileIsNoEvidenceAgainstAFailedWrite", []sourceEdit{
 		{"store/heal/rebuild_prepares.go", "witnesses&write.unprepared", "witnesses"},

@@ -12,7 +12,7 @@ import (
 var _ = registerMutations([]mutation{
 	{"a rebuild counts the writes of an earlier boot", "TestRebuildThatOutlastsARestoreLeavesNoHole", []sourceEdit{
 		{"disk/writes.go", "d.acceptPayload(request, request.IsRebuild,", "d.acceptPayload(request, false,"},
-		{"disk/shard_files.go", " && s.getCoveredEnd(id, segment.Index) == 0", ""},
+		{"disk/shardfiles/files.go", " && s.getCoveredEnd(id, segment.Index) == 0", ""},
 	}},
 })
 

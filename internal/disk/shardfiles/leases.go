@@ -1,4 +1,4 @@
-package disk
+package shardfiles
 
 import (
 	"maps"
@@ -19,16 +19,18 @@ const (
 	renewalTimeout   = 10 * time.Second
 )
 
-func (d *Disk) changeLease(request *diskapi.LeaseRequest, respond func(*diskapi.EmptyReply, error)) {
-	d.shards.mutex.Lock()
-	leased, now := d.shards.addCandidateLocked(request.WriteID), time.Now()
+// ChangeLease starts, renews or ends a lease.
+func (s *Store) ChangeLease(request *diskapi.LeaseRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	leased, now := s.addCandidateLocked(request.WriteID), time.Now()
 	switch request.Action {
 	case diskapi.RenewUpload:
 		if !leased.isAbandoned && leased.deadline.Sub(now) < uploadLeaseDuration {
 			leased.deadline = now.Add(uploadLeaseDuration)
 		}
 	case diskapi.AbandonUpload:
-		leased.isAbandoned, leased.deadline = true, now.Add(supersededGracePeriod)
+		leased.isAbandoned, leased.deadline = true, now.Add(GracePeriod)
 	case diskapi.RenewDownload:
 		if leased.downloadLeases == nil {
 			leased.downloadLeases = map[uint64]time.Time{}
@@ -37,11 +39,9 @@ func (d *Disk) changeLease(request *diskapi.LeaseRequest, respond func(*diskapi.
 	case diskapi.EndDownload:
 		delete(leased.downloadLeases, request.DownloadID)
 	}
-	d.shards.mutex.Unlock()
-	respond(&diskapi.EmptyReply{}, nil)
 }
 
-// isDownloaded reports whether a download has a lease at the time now, and forgets the expired ones. It needs shardStore.mutex.
+// isDownloaded reports whether a download has a lease at the time now, and forgets the expired ones. It needs Store.mutex.
 func (c *candidate) isDownloaded(now time.Time) bool {
 	maps.DeleteFunc(c.downloadLeases, func(_ uint64, expiry time.Time) bool { return expiry.Before(now) })
 	return len(c.downloadLeases) > 0
