@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/restore"
 )
 
 // This file has the steps by which a restore makes a copy current. Package rebalance has the protocol.
@@ -54,13 +55,13 @@ func (b *batch) checkCreationStamps() {
 	d := b.disk
 	d.wasUpgraded = b.state.FormatVersion < identity.FormatVersion
 	switch {
-	case len(d.openingStamps.foreign) == 0:
+	case len(d.openingStamps.Foreign) == 0:
 	case b.state.WasComplete || d.IsRoot():
 		b.hasForeignStamp = true
 		d.logger.Warn("disk directory is a copy, and counts as an older one until it has caught up or is restored")
 	default:
 		// It has no state to rely on, and the target of a move never catches up.
-		_ = d.removeForeignStamps() // The next open repeats this.
+		_ = d.copies.RemoveForeignStamps(d.openingStamps) // The next open repeats this.
 	}
 }
 
@@ -74,12 +75,12 @@ func (b *batch) endCopy() error {
 	}
 	b.hasForeignStamp = false
 	b.setMetadata(copiedTableName, nil)
-	return b.disk.removeForeignStamps()
+	return b.disk.copies.RemoveForeignStamps(b.disk.openingStamps)
 }
 
 // encodeCopyNumber tells this copy from the directory that it was taken from, which may have been a copy too.
 func (d *Disk) encodeCopyNumber() []byte {
-	return binary.BigEndian.AppendUint64(nil, slices.Max(append([]uint64{copyStampNumber}, d.openingStamps.foreign...)))
+	return binary.BigEndian.AppendUint64(nil, slices.Max(append([]uint64{restore.CopyStampNumber}, d.openingStamps.Foreign...)))
 }
 
 // LoadCopiedTable returns the result that LoadTable had when the directory was copied, or nil unless it is a copy.
@@ -105,7 +106,7 @@ func (b *batch) setCopiedTable(encoded []byte) {
 // SyncFiles makes all files of the directory durable, whichever program wrote them.
 func (d *Disk) SyncFiles(ctx context.Context) error {
 	// On the disk's own file system, the watchdog would take a long sync for a hung drive.
-	return syncAllFiles(drive.NewFS(ctx, d.options.FS), d.path)
+	return restore.SyncAllFiles(drive.NewFS(ctx, d.options.FS), d.path)
 }
 
 // PrepareAdoption keeps a disk that is behind its sync mark an older copy without that mark.
@@ -113,7 +114,7 @@ func (d *Disk) SyncFiles(ctx context.Context) error {
 func (d *Disk) PrepareAdoption(ctx context.Context, encodedTable []byte) error {
 	_, err := d.waitForMutation(ctx, len(encodedTable), func(b *batch) error {
 		if b.isRolledBack && !b.hasForeignStamp {
-			if err := stampAsCopy(d.fileSystem, d.getIndexPath()); err != nil {
+			if err := restore.StampAsCopy(d.fileSystem, d.getIndexPath()); err != nil {
 				return err
 			}
 			b.hasForeignStamp = true

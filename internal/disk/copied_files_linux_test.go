@@ -167,6 +167,6 @@ func TestOwnFilesDoNotCountAsCopied(t *testing.T) {
 	f.closeHost()
 	names, err := vfs.Default.List(closed.getIndexPath())
 	f.requireSuccess(err)
-	requireEqual(t, "wasOpenedHere", closed.wasOpenedHere(names), true)
-	requireEqual(t, "SyncPaths of the changed paths", closed.fileSystem.SyncPaths(closed.listChangedPaths(names)), nil)
+	requireEqual(t, "wasOpenedHere", closed.copies.WasOpenedHere(names), true)
+	requireEqual(t, "SyncPaths of the changed paths", closed.fileSystem.SyncPaths(closed.copies.ListChangedPaths(names, closed.shards.ListGenerationPaths())), nil)
 }

@@ -21,6 +21,7 @@ import (
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/indexfs"
+	"shardwalk/internal/disk/restore"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/mounttest"
 )
@@ -117,7 +118,7 @@ func TestOriginalDirectoryIsNoCopy(t *testing.T) {
 			f.runProgram("sh", "-c", `rm -f "$0"/created-*`, filepath.Join(f.path, identity.IndexDirectory))
 		},
 		"kill_during_the_renewal": func(f *stampFixture) {
-			f.requireSuccess(os.WriteFile(filepath.Join(f.path, identity.IndexDirectory, pendingStampName), nil, 0o600))
+			f.requireSuccess(os.WriteFile(filepath.Join(f.path, identity.IndexDirectory, restore.PendingStampName), nil, 0o600))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -139,7 +140,7 @@ func TestRemountedDriveIsNoCopy(t *testing.T) {
 				volume := mounttest.MountExt4(t, mountPoint, testVolumeBytes, 8192)
 				f := newStampFixture(t, filepath.Join(mountPoint, "disk"))
 				f.restart()
-				requireEqual(t, "stamp count", len(f.getDisk().openingStamps.own), 1)
+				requireEqual(t, "stamp count", len(f.getDisk().openingStamps.Own), 1)
 				if !losesPower {
 					f.closeHost()
 					f.runProgram("mount", "-o", "remount,ro", mountPoint)
@@ -200,7 +201,7 @@ func TestUnreadableCreationTimeIsRetriedAndNoMismatch(t *testing.T) {
 	f.closeHost()
 	f.runProgram("cp", "-a", f.path, f.backupPath)
 	f.options.Paths = []string{f.backupPath}
-	failing.failureCount.Store(stampReadAttemptCount - 1)
+	failing.failureCount.Store(restore.StampReadAttemptCount - 1)
 	f.requireCopy(true)
 }
 
@@ -261,7 +262,7 @@ func (c *fullSyncCounter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// Above drive.MaxSyncedEntryCount files, syncAllFiles syncs the file system, and waits for the writes of every other program.
+// Above drive.MaxSyncedEntryCount files, restore.SyncAllFiles syncs the file system, and waits for the writes of every other program.
 func TestOwnFilesNeedNoSyncOfTheFileSystem(t *testing.T) {
 	t.Parallel()
 	skipWithoutCreationTimes(t)

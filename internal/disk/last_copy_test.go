@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/disk/identity"
 	"shardwalk/internal/disk/indexfs"
+	"shardwalk/internal/disk/restore"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/damagefs"
 	"shardwalk/internal/testkit/slowtest"
@@ -39,7 +40,7 @@ func (f *backupFixture) runKilledBoots(bootCount, addedSegmentCount int) (writes
 		writes = append(writes, f.write(fmt.Sprint("key", f.counter), record.KindObject, f.counter))
 	}
 	f.closeHost()
-	f.removeIndexFiles(f.memory, fileListName, "stopped-")
+	f.removeIndexFiles(f.memory, restore.FileListName, "stopped-")
 	time.Sleep(time.Second)
 	return writes
 }
@@ -156,7 +157,7 @@ func TestCopiesWithoutAMarkerBoundOrAManifestTailAreFaulted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, _, _ := restoreRefreshedBackup(t, 1, 0)
-		f.removeIndexFiles(f.memory, markerBoundPrefix, indexfs.ManifestTailName)
+		f.removeIndexFiles(f.memory, restore.MarkerBoundPrefix, indexfs.ManifestTailName)
 		f.options.DiscardsNeedQuorum = true
 		f.openHost()
 		defer f.closeHost()
@@ -174,7 +175,7 @@ func TestCopiesWithoutAMarkerBoundWaitForTheManifestTail(t *testing.T) {
 		names, err := f.memory.List(f.indexPath)
 		f.requireSuccess(err)
 		for _, name := range names {
-			if strings.HasPrefix(name, markerBoundPrefix) {
+			if strings.HasPrefix(name, restore.MarkerBoundPrefix) {
 				f.requireSuccess(f.memory.Remove(f.memory.PathJoin(f.indexPath, name)))
 			}
 		}
@@ -213,24 +214,24 @@ func TestMarkerTimesShowABackupOfAnEarlierReleaseOverItsOriginal(t *testing.T) {
 			f, directory := &hostFixture{TB: t}, t.TempDir()
 			indexPath := filepath.Join(directory, identity.IndexDirectory)
 			f.requireSuccess(os.Mkdir(indexPath, drive.DirectoryMode))
-			var previous fileTimes
+			var previous restore.FileTimes
 			for _, created := range testCase.creations {
 				path := filepath.Join(indexPath, created.name)
 				f.waitUntil("the file system's clock has advanced", func() bool {
 					f.requireSuccess(errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, fs.ModePerm)))
-					times, err := readFileTimes(vfs.Default, path)
+					times, err := restore.ReadFileTimes(vfs.Default, path)
 					f.requireSuccess(err)
-					return times.creation.After(previous.creation) && times.creation.After(previous.modification)
+					return times.Creation.After(previous.Creation) && times.Creation.After(previous.Modification)
 				})
 				if created.isCopy {
 					f.requireSuccess(os.Chtimes(path, time.Time{}, backupTimes[created.name]))
 				}
 				var err error
-				previous, err = readFileTimes(vfs.Default, path)
+				previous, err = restore.ReadFileTimes(vfs.Default, path)
 				f.requireSuccess(err)
 			}
 			for _, formatVersion := range []int{1, 2} {
-				f.requireError(checkIdentityVersion(vfs.Default, directory, &identity.Identity{FormatVersion: formatVersion}), testCase.expected)
+				f.requireError(restore.CheckIdentityVersion(vfs.Default, directory, &identity.Identity{FormatVersion: formatVersion}), testCase.expected)
 			}
 		})
 	}

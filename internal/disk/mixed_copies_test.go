@@ -227,3 +227,7 @@ func TestBackupOverOtherFilesIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func subtractNames(names, excludedNames []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excludedNames, name) })
+}

@@ -78,7 +78,7 @@ func TestReplacedDriveWithManyBootsIsAnOlderCopy(t *testing.T) {
 			stopped := f.getDisk()
 			f.closeHost()
 			time.Sleep(time.Second)
-			f.requireSuccess(stopped.writeSyncMark(mark))
+			f.requireSuccess(writeSyncMark(stopped, mark))
 			f.restart()
 			return f.getDisk().inspectRecovery().IsRolledBack
 		}
@@ -107,7 +107,7 @@ func TestOutdatedMarkIsNoEvidenceOfARollback(t *testing.T) {
 			f.mutate(func(b *batch) {
 				b.editState().FinishedRecovery, b.editState().VotedBoot = testCase.recovery, testCase.boot
 			})
-			f.requireSuccess(f.getDisk().writeSyncMark(diskapi.Cursor{BootID: 1, Sequence: 1000}))
+			f.requireSuccess(writeSyncMark(f.getDisk(), diskapi.Cursor{BootID: 1, Sequence: 1000}))
 			f.mutate(func(b *batch) { b.editState().FinishedRecovery, b.editState().VotedBoot = 5, 10 })
 			f.closeHost()
 			f.openHost()
@@ -118,4 +118,10 @@ func TestOutdatedMarkIsNoEvidenceOfARollback(t *testing.T) {
 			time.Sleep(time.Second)
 		})
 	}
+}
+
+func writeSyncMark(d *Disk, cursor diskapi.Cursor) error {
+	file := d.newSyncMarkFile()
+	defer file.Close()
+	return file.Write(d.view.Load().state.newSyncMark(cursor))
 }

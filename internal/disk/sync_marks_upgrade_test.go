@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/drive"
+	"shardwalk/internal/disk/restore"
 )
 
 func (f *hostFixture) writeLegacyMark(path string, cursor diskapi.Cursor) {
@@ -31,7 +32,7 @@ func TestMarkWithoutABootNumberCountsOnlyUntilTheFirstVote(t *testing.T) {
 		f.closeHost()
 		f.options.SyncMarks = SyncMarkDirectory{FS: vfs.NewMem(), Path: "/"}
 		f.openHost()
-		path := f.getDisk().getSyncMarkPath()
+		path := f.getDisk().newSyncMarkFile().GetPath()
 		restartWithLegacyMark := func() (isRolledBack bool) {
 			f.closeHost()
 			time.Sleep(time.Second)
@@ -58,7 +59,7 @@ func TestPowerLossRestoresNoMarkWithoutABootNumber(t *testing.T) {
 		f.closeHost()
 		f.options.SyncMarks = SyncMarkDirectory{FS: cache, Path: "/"}
 		f.openHost()
-		path := f.getDisk().getSyncMarkPath()
+		path := f.getDisk().newSyncMarkFile().GetPath()
 		f.closeHost()
 		time.Sleep(time.Second)
 		f.writeLegacyMark(path, cursor)
@@ -70,6 +71,6 @@ func TestPowerLossRestoresNoMarkWithoutABootNumber(t *testing.T) {
 		f.requireSuccess(err)
 		f.closeHost()
 		time.Sleep(time.Second)
-		requireEqual(t, "size of the mark", info.Size(), int64(syncMarkSize))
+		requireEqual(t, "size of the mark", info.Size(), int64(restore.SyncMarkSize))
 	})
 }

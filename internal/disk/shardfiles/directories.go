@@ -19,8 +19,13 @@ import (
 // maxGenerationCount bounds the lookups of a read on a drive whose new directories fail too.
 const maxGenerationCount = 8
 
-// CountGenerations returns the number of generations that may have files.
-func (s *Store) CountGenerations() int { return s.generation + 1 }
+// ListGenerationPaths returns the path of each generation that may have files.
+func (s *Store) ListGenerationPaths() (paths []string) {
+	for generation := range s.generation + 1 {
+		paths = append(paths, s.GetGenerationPath(generation))
+	}
+	return paths
+}
 
 // GetGenerationPath returns the root for generation 0, and a directory in it for any other.
 func (s *Store) GetGenerationPath(generation int) string {

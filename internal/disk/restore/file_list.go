@@ -1,4 +1,4 @@
-package disk
+package restore
 
 import (
 	"encoding/binary"
@@ -19,22 +19,26 @@ import (
 // A clean stop lists the files of the index directory. In a backup that was refreshed in place, all others belong to
 // earlier copies. Their numbers do not show that, because a replaced drive numbers its files from 1 again.
 
-const fileListName = "file-list"
+// FileListName is the list in the index directory.
+const FileListName = "file-list"
 
 // computeFileListChecksum also covers the manifest's tail, so the next open of the index invalidates the list.
-func (d *Disk) computeFileListChecksum(lines string) uint64 {
-	tailOffset, manifestName, tail := d.guard.ReadManifestTail(d.getIndexPath())
+func (d *Directory) computeFileListChecksum(lines string) uint64 {
+	tailOffset, manifestName, tail := d.Guard.ReadManifestTail(d.getIndexPath())
 	return xxh3.Hash(fmt.Appendf(nil, "%d %s %s %s", tailOffset, manifestName, tail, lines))
 }
 
-// writeFileList follows close.
-func (d *Disk) writeFileList() error {
-	names, err := d.fileSystem.List(d.getIndexPath())
-	if err = errors.Join(err, d.verifyDirectory()); err != nil || d.space.IsExhausted(1) {
+// WriteFileList follows the close of the index. It writes nothing if canWrite, which it calls after the listing, returns false.
+func (d *Directory) WriteFileList(canWrite func() (bool, error)) error {
+	names, err := d.FS.List(d.getIndexPath())
+	if err != nil {
+		return err
+	}
+	if isAllowed, err := canWrite(); !isAllowed {
 		return err
 	}
 	lines := strings.Join(slices.Sorted(slices.Values(names)), "\n")
-	file, err := d.fileSystem.Create(d.fileSystem.PathJoin(d.getIndexPath(), fileListName), vfs.WriteCategoryUnspecified)
+	file, err := d.FS.Create(d.FS.PathJoin(d.getIndexPath(), FileListName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -43,8 +47,8 @@ func (d *Disk) writeFileList() error {
 }
 
 // readFileList returns nil unless the list is intact and current, and names has all its files.
-func (d *Disk) readFileList(names []string) []string {
-	content, _ := d.guard.ReadUnguarded(d.fileSystem.PathJoin(d.getIndexPath(), fileListName), math.MaxInt) // A partial list fails its checksum.
+func (d *Directory) readFileList(names []string) []string {
+	content, _ := d.Guard.ReadUnguarded(d.FS.PathJoin(d.getIndexPath(), FileListName), math.MaxInt) // A partial list fails its checksum.
 	if len(content) < 8 || binary.LittleEndian.Uint64(content) != d.computeFileListChecksum(string(content[8:])) {
 		return nil
 	}
@@ -63,22 +67,22 @@ func subtractNames(names, excludedNames []string) []string {
 	})
 }
 
-// removeUnlistedFiles removes the markers last, because they make selectSingleCopy repeat an interrupted removal.
-func (d *Disk) removeUnlistedFiles(names, listedNames []string) error {
+// removeUnlistedFiles removes the markers last, because they make SelectSingleCopy repeat an interrupted removal.
+func (d *Directory) removeUnlistedFiles(names, listedNames []string) error {
 	for _, removesMarkers := range []bool{false, true} {
 		for _, name := range subtractNames(names, listedNames) {
-			isMarker := strings.HasPrefix(name, indexfs.ManifestMarkerPrefix) || isCopyMetadata(name) || journal.CountStopMarkers([]string{name}) > 0
-			if name == fileListName || isMarker != removesMarkers {
+			isMarker := strings.HasPrefix(name, indexfs.ManifestMarkerPrefix) || IsCopyMetadata(name) || journal.CountStopMarkers([]string{name}) > 0
+			if name == FileListName || isMarker != removesMarkers {
 				continue
 			}
-			if err := d.verifyOpeningStamp(); err != nil {
+			if err := d.VerifyOpeningStamp(); err != nil {
 				return err
 			}
-			if err := drive.RemoveFile(d.fileSystem, d.fileSystem.PathJoin(d.getIndexPath(), name)); err != nil {
+			if err := drive.RemoveFile(d.FS, d.FS.PathJoin(d.getIndexPath(), name)); err != nil {
 				return err
 			}
 		}
-		if err := drive.SyncDirectory(d.fileSystem, d.getIndexPath()); err != nil {
+		if err := drive.SyncDirectory(d.FS, d.getIndexPath()); err != nil {
 			return err
 		}
 	}

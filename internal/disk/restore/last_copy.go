@@ -1,4 +1,4 @@
-package disk
+package restore
 
 import (
 	"fmt"
@@ -16,30 +16,29 @@ import (
 // index's checkpoint leads to its journal. An open itself removes the tables and payload files that the index does not list.
 
 // listForeignFiles returns those of names that would mislead an open of the last written copy. It changes nothing.
-func (d *Disk) listForeignFiles(names []string) ([]string, error) {
-	_, tailName, _ := d.guard.ReadManifestTail(d.getIndexPath())
+func (d *Directory) listForeignFiles(names []string) ([]string, error) {
+	_, tailName, _ := d.Guard.ReadManifestTail(d.getIndexPath())
 	foreignNames := indexfs.ListManifestMarkers(names)
 	ownIndex := slices.Index(indexfs.ListSelectedManifests(names), tailName)
 	if ownIndex < 0 && len(foreignNames) != 1 {
 		return nil, fmt.Errorf("%s in %s names none of the selected manifests", indexfs.ManifestTailName, d.getIndexPath())
 	}
 	foreignNames = slices.Delete(foreignNames, max(ownIndex, 0), max(ownIndex, 0)+1)
-	// Pebble would replay the logs of a replaced drive of version 1. An index with a checkpoint has only empty ones. markOpen sets the bound again.
+	// Pebble would replay the logs of a replaced drive of version 1. An index with a checkpoint has only empty ones. MarkOpen sets the bound again.
 	for _, name := range names {
-		if indexfs.IsPebbleLog(name) || strings.HasPrefix(name, markerBoundPrefix) {
+		if indexfs.IsPebbleLog(name) || strings.HasPrefix(name, MarkerBoundPrefix) {
 			foreignNames = append(foreignNames, name)
 		}
 	}
-	var start checkpoint
-	err := indexfs.ReadFlushedValue(filteredFS{d.indexFS, foreignNames}, d.getIndexPath(), keyspace.GetCheckpointKey(), func(value []byte) (err error) {
-		start, err = decodeCheckpoint(value)
+	var anchor journal.Anchor
+	err := indexfs.ReadFlushedValue(filteredFS{d.IndexFS, foreignNames}, d.getIndexPath(), keyspace.GetCheckpointKey(), func(value []byte) (err error) {
+		anchor, err = d.DecodeAnchor(value)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	anchor := journal.Anchor{Position: start.position, Sequence: start.sequence, Segment: start.segment}
-	segmentNames, err := journal.ListForeignFiles(d.getJournalDirectory(), anchor, decodeSequence)
+	segmentNames, err := journal.ListForeignFiles(journal.Directory{FS: d.IndexFS, Path: d.getIndexPath()}, anchor, d.DecodeSequence)
 	return append(foreignNames, segmentNames...), err
 }
 
