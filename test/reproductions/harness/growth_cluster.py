@@ -133,7 +133,7 @@ class Cluster:
             shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink(missing_ok=True)
 
     def append_nodes(self, count, drive_count, starts=True):
-        """Steps 1 and 2 of "Add machines" in docs/operator/growth.md. Return the new indexes."""
+        """Steps 1 and 2 of "Add machines" in docs/operator/grow.md. Return the new indexes."""
         indexes = list(range(len(self.names), len(self.names) + count))
         with self.cluster_file.open("a") as file:
             for index in indexes:

@@ -141,7 +141,7 @@ class Cluster:
         self.mount_drive(path)
 
     def append_nodes(self, node_count, disk_count, waits_until_ready=True):
-        """Steps 1 and 2 of "Add machines" in docs/operator/growth.md. Return the new indexes."""
+        """Steps 1 and 2 of "Add machines" in docs/operator/grow.md. Return the new indexes."""
         indexes = list(range(len(self.nodes), len(self.nodes) + node_count))
         self.check_command("cluster", "add", "--hosts", self.join_names(indexes), "--disks", f"disk{{1..{disk_count}}}")
         for index in indexes:

@@ -1,7 +1,7 @@
 """A drill runs on the original's machines, with other hosts, disk paths and state_dir, but the same cache_dir. It revokes a key.
 
 That key must keep working in the original. --control gives the drill another cache_dir.
---clean deletes the drill's state directories afterwards, as docs/operator/operations.md says. The original
+--clean deletes the drill's state directories afterwards, as docs/operator/backup-and-restore.md says. The original
 then starts with one unmounted drive, which must stay offline.
 """
 

@@ -33,7 +33,7 @@ def check_revocation(_is_control):
         assert cluster.send_request(0, "GET", "/data/key", key=key).status == 403
         print("saved in:", [str(path.relative_to(cluster.directory)) for path in cluster.directory.rglob("revocations.json")])
 
-        # "Restore a whole cluster" in docs/operator/operations.md.
+        # "Restore a whole cluster" in docs/operator/backup-and-restore.md.
         cluster.stop_nodes(*cluster.nodes)
         for index in cluster.nodes:
             cluster.replace_drive(cluster.get_disks(index)[0])

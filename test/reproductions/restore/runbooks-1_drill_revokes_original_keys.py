@@ -31,7 +31,7 @@ def check_reused_machine(is_control):
         original.put_objects(0, "data", ["object"])
         keys = [add_key(original), add_key(original)]
 
-        # The drill of docs/operator/operations.md: a backup of the stopped cluster, under a cluster file with other hosts.
+        # The drill of docs/operator/backup-and-restore.md: a backup of the stopped cluster, under a cluster file with other hosts.
         original.stop_nodes(*original.nodes)
         drill.subnet, drill.root_key = "127.254.0", original.root_key
         shutil.copy(original.directory / "secrets.toml", drill.directory)
@@ -51,7 +51,7 @@ def check_reused_machine(is_control):
         drill.stop_nodes(*drill.nodes)
         assert get_statuses(original, keys) == [200, 200]
 
-        # The first machine of the drill gets empty disk and cache directories, and follows "Add machines" in docs/operator/growth.md.
+        # The first machine of the drill gets empty disk and cache directories, and follows "Add machines" in docs/operator/grow.md.
         drill.replace_drive(drill.get_disks(0)[0])
         drill.empty_directory(drill.get_path(0, "cache"))
         if is_control:

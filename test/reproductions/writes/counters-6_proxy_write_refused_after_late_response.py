@@ -48,7 +48,11 @@ def check_overwrites(is_control):
         cluster.create_bucket("data")
         outcomes = [run_round(cluster, f"key{index}", is_control) for index in range(ROUND_COUNT)]
         print(
-            *[line[line.index("silence=") :] for line in (cluster.directory / "0.log").read_text().splitlines() if "silence=" in line],
+            *[
+                line[line.index("clientWaitTime=") :]
+                for line in (cluster.directory / "0.log").read_text().splitlines()
+                if "clientWaitTime=" in line
+            ],
             sep="\n",
         )
         return any(outcomes)

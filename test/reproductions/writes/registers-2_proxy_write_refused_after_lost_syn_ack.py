@@ -53,8 +53,8 @@ def main():
             proxy.wait()
         for log_path in cluster.data_directory.rglob("*.log"):
             for line in log_path.read_bytes().splitlines():
-                if b"silence=" in line:
-                    print(line[line.index(b"silence=") :].decode())
+                if b"clientWaitTime=" in line:
+                    print(line[line.index(b"clientWaitTime=") :].decode())
         return any(outcomes)
 
 
