@@ -3,7 +3,7 @@
 # Usage: scripts/simulate.sh OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]
 # The logs, and the trace of each failed schedule, stay in OUTPUT_DIRECTORY, which must not exist.
 # Three of four batches of seeds run in the scaled build, and one of nine adds and removes nodes (docs/design/simulation.md).
-# With TEST_PREFIX=TestWide, all schedules run on a grid.
+# TEST_PREFIX selects another kind of schedule: TestWide, TestConditional, TestVersion, TestRange or TestPaced.
 set -euo pipefail
 
 mkdir "${1:?usage: $0 OUTPUT_DIRECTORY [FIRST_SEED [SEED_COUNT [PROCESS_COUNT]]]}"
@@ -25,13 +25,16 @@ for ((seed = first_seed; seed < end_seed; seed += batch_size)); do
   build=scaled
   ((seed / batch_size % 4 > 0)) || build=ordinary
   test_name=${test_prefix}Seeds count=$((end_seed - seed < batch_size ? end_seed - seed : batch_size))
-  ((seed / batch_size % 9 != 8)) || test_name=${test_prefix}MoveSeeds
-  echo "./$build.test -test.run='^$test_name$' -test.v -seed=$seed -seeds=$count -move-seeds=$count -wide-seeds=$count -wide-move-seeds=$count >$seed-$build.log 2>&1 || true"
+  # The move tests of the last four kinds run a quarter of their flag's count.
+  kind_count=$count
+  ((seed / batch_size % 9 != 8)) || test_name=${test_prefix}MoveSeeds kind_count=$((4 * count))
+  count_flags=(-{,move-,wide-,wide-move-}seeds="$count" -{conditional,version,range,paced}-seeds="$kind_count")
+  echo "./$build.test -test.run='^$test_name$' -test.v -seed=$seed ${count_flags[*]} >$seed-$build.log 2>&1 || true"
 done | xargs -P "$process_count" -I{} sh -c {}
 
 awk -v expected_count="$seed_count" '
-  /--- PASS: Test(Wide)?(Move)?Seeds\// { passed_count++ }
-  /--- FAIL: Test(Wide)?(Move)?Seeds\/|^panic:|^fatal error:/ { print FILENAME ": " $0 }
+  /--- PASS: Test[A-Za-z]*Seeds\// { passed_count++ }
+  /--- FAIL: Test[A-Za-z]*Seeds\/|^panic:|^fatal error:/ { print FILENAME ": " $0 }
   /coverage: map\[/ {
     gsub(/.*\[|\]/, "")
     for (field = 1; field <= NF; field++) { split($field, pair, ":"); totals[pair[1]] += pair[2] }
