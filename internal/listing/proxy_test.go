@@ -160,34 +160,6 @@ func TestListersOfOneProxyShareBlocksAndXML(t *testing.T) {
 	})
 }
 
-func TestProxyRendersAheadOnlyForSeveralListers(t *testing.T) {
-	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
-		for _, listerCount := range []int{1, 3} {
-			passes := make([]*testPass, listerCount)
-			for index := range passes {
-				passes[index] = f.beginPass(f.proxy.index, "")
-				passes[index].request.MaxKeys = 5
-			}
-			for range proxyObjectCount / 10 {
-				for _, pass := range passes {
-					time.Sleep(10 * time.Millisecond) // The readahead finishes.
-					_, err := pass.readPage(f.proxy.index)
-					requireNoError(t, err)
-				}
-			}
-			for _, pass := range passes {
-				pass.finish(f.proxy.selectProxy)
-				requireEntries(t, f.computeListing(s3client.ListRequest{}), pass.entries, pass.request)
-			}
-			synctest.Wait()
-			blockCount := f.proxy.getMetric("shardwalk_proxy_block_fetches_total", "")
-			if actual := f.proxy.getMetric("shardwalk_proxy_blocks_rendered_ahead_total", ""); (actual > 0) != (listerCount > 1) || actual > blockCount {
-				t.Errorf("listerCount=%d: %d of %d blocks were rendered ahead", listerCount, actual, blockCount)
-			}
-		}
-	})
-}
-
 func TestProxyStaysWithinItsMemory(t *testing.T) {
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
 		const memoryBytes = 20 << 10

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	fetches, barriers, waitSeconds, sharedObjects, ownObjects, renderedAhead prometheus.Counter
+	fetches, barriers, waitSeconds, sharedObjects, ownObjects prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
@@ -32,7 +32,6 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		fetches:       newCounter("shardwalk_proxy_block_fetches_total", "Blocks fetched from the nodes."),
 		barriers:      newCounter("shardwalk_proxy_barriers_total", "Calls that asked what changed in held blocks."),
 		waitSeconds:   newCounter("shardwalk_proxy_block_wait_seconds_total", "Time that pages waited for blocks which readahead had not loaded."),
-		renderedAhead: newCounter("shardwalk_proxy_blocks_rendered_ahead_total", "Blocks whose XML was rendered in the background for listers that are close to each other."),
 		sharedObjects: objects.WithLabelValues("shared"), ownObjects: objects.WithLabelValues("own"),
 	}
 }

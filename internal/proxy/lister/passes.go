@@ -146,15 +146,3 @@ func (t *passTable) findFollowerLocked(leader *passState, bounds *block.Block) (
 	nearest.delay = time.Duration(min(delaySeconds, time.Hour.Seconds()) * float64(time.Second))
 	return nearest
 }
-
-// hasPassBehind reports whether another pass of the same view is more than minGap and at most maxGap entries behind current.
-func (t *passTable) hasPassBehind(current progress, minGap, maxGap int) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, other := range t.passes {
-		if gap := current.listedCount - other.listedCount; other.key == current.key && other.position < current.position && minGap < gap && gap <= maxGap {
-			return true
-		}
-	}
-	return false
-}

@@ -59,8 +59,6 @@ type usedBlock struct {
 	decodedBlock *decodedBlock
 	// isShared is set if another pass will soon need the same XML, and shouldFreeOnRelease if none will need the decoded block.
 	isShared, shouldFreeOnRelease bool
-	// isEntered is set if the previous page of a long pass did not read the block.
-	isEntered bool
 }
 
 func (r *pageReader) checkRoute() error {
@@ -149,7 +147,7 @@ func (r *pageReader) useBlock(held *heldBlock) *usedBlock {
 	if r.route.isLongPass() {
 		state, isNew := r.service.passes.enterBlock(r.getProgress(), held.GetBlock())
 		used.isShared = !r.route.hasDelimiter && r.isNear(state.follower)
-		if used.isEntered = isNew; isNew {
+		if isNew {
 			r.view.loadAhead(r.planReadahead(&state))
 		}
 	}
@@ -173,12 +171,7 @@ func (r *pageReader) planReadahead(state *passState) readahead {
 }
 
 func (r *pageReader) isNear(next follower) bool {
-	return next.exists && next.entryGap <= r.service.getMaxSharedGap()
-}
-
-// getMaxSharedGap returns the number of objects between two passes up to which they share decoded blocks.
-func (s *Service) getMaxSharedGap() int {
-	return int(s.decodedBlocks.capacity.Load() / (sharedGapShare * expandedEntryBytes))
+	return next.exists && int64(next.entryGap) <= r.service.decodedBlocks.capacity.Load()/(sharedGapShare*expandedEntryBytes)
 }
 
 func (r *pageReader) getProgress() progress {
@@ -247,9 +240,6 @@ func (r *pageReader) useDecoded(held *heldBlock) (*heldBlock, error) {
 func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
 	if last := &r.used[len(r.used)-1]; last.decodedBlock != nil {
 		rendering := r.service.decodedBlocks.getRendering(last.decodedBlock, r.call.Format, last.isShared)
-		if rendering != nil && last.isEntered {
-			r.renderAhead(last.decodedBlock)
-		}
 		if rendering != nil && r.document.AddRendered(rendering, firstIndex, count) {
 			r.service.metrics.sharedObjects.Add(float64(count))
 			return
