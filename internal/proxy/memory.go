@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
@@ -29,6 +30,9 @@ const (
 func (p *Proxy) limitRuntime(memoryBytes int64) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(memoryBytes/coreBytes)))
 	sendmemory.SetLimit(memoryBytes / sendMemoryShare)
+	if os.Getenv("COPY") != "" {
+		sendmemory.SetLimit(0)
+	}
 	memoryBytes -= memoryBytes / sendMemoryShare
 	var marginBytes, previousAllocatedBytes float64
 	var previousTime time.Time

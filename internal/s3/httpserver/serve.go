@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"shardwalk/internal/cluster/rawsocket"
@@ -38,9 +39,14 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 		return context.WithValue(ctx, connectionKey{}, connection)
 	}
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		connection.(interface{ trackState(http.ConnState) }).trackState(state)
+		getLimitedConnection(connection).trackState(state)
 		limiter.trackState(connection, state)
 	}
+	loops := installPageLoops(new(http.Server))
+	if os.Getenv("LOOP") != "" {
+		loops = installPageLoops(server)
+	}
+	defer loops.abort()
 	server.ErrorLog = log.New(newHTTPErrorLog(logger), "", 0)
 	if server.TLSConfig = server.TLSConfig.Clone(); server.TLSConfig != nil {
 		server.TLSConfig.NextProtos = []string{"http/1.1"}
@@ -68,7 +74,8 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 		}
 	})
 	defer eviction.Stop()
-	if err := server.Shutdown(drainContext); errors.Is(err, context.DeadlineExceeded) {
+	loops.stop()
+	if errors.Is(server.Shutdown(drainContext), context.DeadlineExceeded) || loops.wait(drainContext) != nil {
 		logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout.String())
 		return server.Close()
 	}
