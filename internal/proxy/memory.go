@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"os"
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
@@ -30,9 +29,6 @@ const (
 func (p *Proxy) limitRuntime(memoryBytes int64) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(memoryBytes/coreBytes)))
 	sendmemory.SetLimit(memoryBytes / sendMemoryShare)
-	if os.Getenv("COPY") != "" {
-		sendmemory.SetLimit(0)
-	}
 	memoryBytes -= memoryBytes / sendMemoryShare
 	var marginBytes, previousAllocatedBytes float64
 	var previousTime time.Time

@@ -4,14 +4,12 @@
 package proxy
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -111,7 +109,7 @@ func New(options Options) (*Proxy, error) {
 	p.cluster = &clusterSettings{lifetime: lifetime, keys: options.Keys, clients: clients}
 	p.listings = lister.New(lifetime, lister.Options{
 		Clients: clients, Registerer: options.Registry,
-		BlockBytes: options.MemoryBytes*blockPercent/100 - int64(len(ballast)), DecodedBytes: options.MemoryBytes * decodedPercent / 100,
+		BlockBytes: options.MemoryBytes * blockPercent / 100, DecodedBytes: options.MemoryBytes * decodedPercent / 100,
 		PageBytes: max(options.MemoryBytes*pagePercent/100, minPageBytes),
 	})
 	return p, nil
@@ -244,11 +242,3 @@ func (p *Proxy) logFailure(request *http.Request, level slog.Level, message stri
 		p.logger.Log(request.Context(), level, message, "method", request.Method, "path", request.URL.Path, "error", err)
 	}
 }
-
-// ballast stands for the blocks that a long pass has left behind.
-var ballast = func() []byte {
-	if os.Getenv("FULL") == "" {
-		return nil
-	}
-	return bytes.Repeat([]byte{1}, 190<<20)
-}()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/block"
@@ -40,8 +39,7 @@ func (h *heldBlock) getMemorySize() int64 {
 // content is the objects of a block. It is immutable. Passes with tokens keep it compact, at half the size,
 // and expand it while they read it. Pages without a token patch it at each barrier, so for them it is decoded permanently.
 type content struct {
-	hasTriggered atomic.Bool
-	block        *block.Block
+	block *block.Block
 	// If isCompact is set, the objects are those of compact with changes applied.
 	isCompact   bool
 	compact     []byte

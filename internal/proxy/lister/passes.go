@@ -146,17 +146,3 @@ func (t *passTable) findFollowerLocked(leader *passState, bounds *block.Block) (
 	nearest.delay = time.Duration(min(delaySeconds, time.Hour.Seconds()) * float64(time.Second))
 	return nearest
 }
-
-func (t *passTable) isInStep(current progress, minGap, maxGap int) (hasNeighbor bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for id, other := range t.passes {
-		if gap := current.listedCount - other.listedCount; id != current.id && other.key == current.key && gap <= maxGap {
-			if gap > minGap {
-				return false
-			}
-			hasNeighbor = hasNeighbor || gap >= -minGap
-		}
-	}
-	return hasNeighbor
-}

@@ -58,7 +58,7 @@ type usedBlock struct {
 	// decodedBlock is nil unless the page reads compact content.
 	decodedBlock *decodedBlock
 	// isShared is set if another pass will soon need the same XML, and shouldFreeOnRelease if none will need the decoded block.
-	isShared, shouldFreeOnRelease, hasRendering bool
+	isShared, shouldFreeOnRelease bool
 }
 
 func (r *pageReader) checkRoute() error {
@@ -149,9 +149,6 @@ func (r *pageReader) useBlock(held *heldBlock) *usedBlock {
 		used.isShared = !r.route.hasDelimiter && r.isNear(state.follower)
 		if isNew {
 			r.view.loadAhead(r.planReadahead(&state))
-			if (renderAheadMode == "first" && used.isShared || renderAheadMode == "pack" && r.service.passes.isInStep(r.getProgress(), 20_000, 100_000)) && !held.content.hasTriggered.Swap(true) {
-				go r.service.renderAhead(r.view.key, held.GetBlock().End, state.end, r.grant.Epoch, r.call.Format)
-			}
 		}
 	}
 	return used
@@ -200,9 +197,6 @@ func (r *pageReader) recordProgress() {
 			}
 			r.service.blocks.setNextUseTime(used.held.slot, expectedTime)
 			used.shouldFreeOnRelease = !r.isNear(next)
-			if renderAheadMode == "last" && used.shouldFreeOnRelease && used.hasRendering && index+1 < len(r.used) {
-				go r.service.renderAhead(r.view.key, r.used[index+1].held.GetBlock().End, current.end, r.grant.Epoch, r.call.Format)
-			}
 		}
 	}
 }
@@ -247,7 +241,6 @@ func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
 	if last := &r.used[len(r.used)-1]; last.decodedBlock != nil {
 		rendering := r.service.decodedBlocks.getRendering(last.decodedBlock, r.call.Format, last.isShared)
 		if rendering != nil && r.document.AddRendered(rendering, firstIndex, count) {
-			last.hasRendering = true
 			r.service.metrics.sharedObjects.Add(float64(count))
 			return
 		}

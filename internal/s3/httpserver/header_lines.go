@@ -51,29 +51,10 @@ type lineLimitConnection struct {
 	// lineCount is that of the current request. hasLineText is set once the current line is known not to be empty.
 	lineCount                     int64
 	hasLineText, isHeaderComplete bool
-
-	// pageCount is the number of consecutive requests for which isPageRequest holds.
-	pageCount   int
-	wasHijacked bool
-	// unread is what a pageLoop has received and left to the server.
-	unread []byte
 }
 
-// getLimitedConnection takes a result of lineLimitListener.Accept.
-func getLimitedConnection(connection net.Conn) *lineLimitConnection {
-	if secured, isTLS := connection.(tlsConnection); isTLS {
-		return secured.lineLimitConnection
-	}
-	return connection.(*lineLimitConnection)
-}
-
-func (c *lineLimitConnection) Read(buffer []byte) (size int, err error) {
-	if len(c.unread) > 0 {
-		size = copy(buffer, c.unread)
-		c.unread = c.unread[size:]
-	} else {
-		size, err = c.Conn.Read(buffer)
-	}
+func (c *lineLimitConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
 	for index := 0; index < size && !c.isHeaderComplete; index++ {
 		if buffer[index] != '\n' {
 			c.hasLineText = c.hasLineText || buffer[index] != '\r'

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"shardwalk/internal/cluster/rawsocket"
@@ -39,14 +38,9 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 		return context.WithValue(ctx, connectionKey{}, connection)
 	}
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		getLimitedConnection(connection).trackState(state)
+		connection.(interface{ trackState(http.ConnState) }).trackState(state)
 		limiter.trackState(connection, state)
 	}
-	loops := installPageLoops(new(http.Server))
-	if os.Getenv("LOOP") != "" {
-		loops = installPageLoops(server)
-	}
-	defer loops.abort()
 	server.ErrorLog = log.New(newHTTPErrorLog(logger), "", 0)
 	if server.TLSConfig = server.TLSConfig.Clone(); server.TLSConfig != nil {
 		server.TLSConfig.NextProtos = []string{"http/1.1"}
@@ -74,8 +68,7 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 		}
 	})
 	defer eviction.Stop()
-	loops.stop()
-	if errors.Is(server.Shutdown(drainContext), context.DeadlineExceeded) || loops.wait(drainContext) != nil {
+	if err := server.Shutdown(drainContext); errors.Is(err, context.DeadlineExceeded) {
 		logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout.String())
 		return server.Close()
 	}
