@@ -43,7 +43,7 @@ func TestSalvageReadsASlowSectorOnlyInItsFirstScan(t *testing.T) {
 		defer files.Close()
 		for scan := range 2 {
 			content := make([]byte, len(stored))
-			f.requireError(f.getDisk().readIntactSectors(files, 1000, content, 0), syscall.EIO)
+			f.requireError(f.getDisk().salvage.files.ReadIntactSectors(files, 1000, content, 0), syscall.EIO)
 			if !bytes.Equal(content[drive.SectorSize:], stored[drive.SectorSize:]) || failureCount != 2 {
 				t.Errorf("scan %d: expected the other sectors and 2 failures in all, actual failureCount=%d", scan, failureCount)
 			}

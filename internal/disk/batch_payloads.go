@@ -23,7 +23,7 @@ const (
 // writePayload stores the payload of request and the list of its shard files.
 func (b *batch) writePayload(request *diskapi.PrepareRequest, mayExist bool) (err error) {
 	var isReused bool
-	if mayExist || b.disk.salvageStage.Load() != salvageFinished {
+	if mayExist || !b.disk.salvage.isFinished() {
 		isReused, err = b.reuseSalvagedPayload(request.WriteID, request.Payload)
 	}
 	if mayExist && !isReused {

@@ -64,7 +64,7 @@ func (c ChildCopy) LoadProgress() (progress CopyProgress, err error) {
 // isIndexedCopy reports whether the directory is a copy that does not serve yet, and whose index lists all its payloads.
 // It applies every overwrite and delete of its source, so it has as much garbage as a voting disk.
 func (d *Disk) isIndexedCopy(state *protocolState) bool {
-	return !d.options.isRootOrigin(d.id.Set) && d.id.Set != noSet && state.Handoff.Set == 0 && d.salvageStage.Load() == salvageFinished
+	return !d.options.isRootOrigin(d.id.Set) && d.id.Set != noSet && state.Handoff.Set == 0 && d.salvage.isFinished()
 }
 
 // CollectShardFiles deletes the shard files that the copy no longer needs. Once the directory serves, that is left to its maintenance.

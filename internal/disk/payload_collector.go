@@ -119,7 +119,7 @@ func (c *payloadCollector) isEstimateStale(garbage, logBytes uint64) bool {
 func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 	d, start := c.disk, time.Now()
 	// The index does not know yet which bytes are live.
-	if d.salvageStage.Load() != salvageFinished {
+	if !d.salvage.isFinished() {
 		c.nextRound = start.Add(healthCheckInterval)
 		return nil
 	}

@@ -110,7 +110,7 @@ func TestSalvageIgnoresTheFramesOfAnotherDisk(t *testing.T) {
 	content[backupOffset] ^= 1
 	f.writeFile(path, content)
 	f.openHost()
-	f.waitUntil("the scan has finished", func() bool { return f.getDisk().checkScanFinished() == nil })
+	f.waitUntil("the scan has finished", func() bool { return f.getDisk().salvage.checkScanFinished() == nil })
 	requireEqual(t, "readable payloads", f.countReadablePayloads(writes), 1)
 }
 
@@ -236,7 +236,7 @@ func TestDamageInAFileOfVersion1CostsOnlyItsBlock(t *testing.T) {
 		content[len(content)/3] ^= 1
 		f.writeFile(path, content)
 		f.openHost()
-		f.waitUntil("the scan has finished", func() bool { return f.getDisk().checkScanFinished() == nil })
+		f.waitUntil("the scan has finished", func() bool { return f.getDisk().salvage.checkScanFinished() == nil })
 		count := f.countReadablePayloads(writes)
 		requireEqual(t, fmt.Sprintf("%s: %d readable payloads are at least %d", suffix, count, minCount), count >= minCount, true)
 	}

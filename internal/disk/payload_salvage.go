@@ -1,15 +1,18 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/payloadlog"
+	"shardwalk/internal/disk/salvage"
 	"shardwalk/internal/record"
 )
 
@@ -37,33 +40,56 @@ const (
 	salvageRetryInterval = time.Minute
 )
 
+// salvager runs the salvage of one boot, and answers for the payloads that the index may still lack.
+type salvager struct {
+	disk  *Disk
+	files salvage.Reader
+	// stage is the synced value of salvageStageName.
+	stage atomic.Uint32
+	// wasUsed is set if the index has ever had salvaged payloads.
+	wasUsed atomic.Bool
+}
+
+func newSalvager(d *Disk) *salvager {
+	s := &salvager{disk: d}
+	s.files = salvage.Reader{
+		FS: d.fileSystem, Path: d.path, Layout: d.options.Layout, DiskIndex: d.id.Index,
+		Log: d.payloads, Guard: d.guard, Space: d.space, BadSectors: &d.directory.badSectors, CountReadError: d.countReadError,
+		VerifyOpeningStamp: d.verifyOpeningStamp, CheckRead: s.checkSalvageRead, CheckInaccessibleEntry: s.checkInaccessibleEntry,
+	}
+	return s
+}
+
+// isFinished reports whether the index has the location of every payload, and of no garbage.
+func (s *salvager) isFinished() bool { return s.stage.Load() == salvageFinished }
+
 // checkScanFinished returns a refusal while a payload that the index lacks must not be taken for lost.
-func (d *Disk) checkScanFinished() error {
-	if d.salvageStage.Load() == salvageScanning {
-		return fmt.Errorf("%w: %s is scanning the payload log of its discarded index", diskapi.ErrNotVoting, d.id)
+func (s *salvager) checkScanFinished() error {
+	if s.stage.Load() == salvageScanning {
+		return fmt.Errorf("%w: %s is scanning the payload log of its discarded index", diskapi.ErrNotVoting, s.disk.id)
 	}
 	return nil
 }
 
 // getAbsenceRefusal returns nil if a payload that the index lacks is absent.
-func (d *Disk) getAbsenceRefusal() error {
-	if err := d.checkScanFinished(); err != nil {
+func (s *salvager) getAbsenceRefusal() error {
+	if err := s.checkScanFinished(); err != nil {
 		return err
-	} else if d.salvageStage.Load() == salvageRetryingReads {
+	} else if s.stage.Load() == salvageRetryingReads {
 		return diskapi.ErrReadFailed
 	}
 	return nil
 }
 
-// resumeSalvage continues the salvage that the index records, if any.
-func (d *Disk) resumeSalvage() error {
-	stage, err := d.getMetadata(salvageStageName)
-	if d.wasSalvaged.Store(len(stage) > 0); len(stage) == 0 || stage[0] == salvageFinished {
+// resumeStages continues the salvage that the index records, if any.
+func (s *salvager) resumeStages() error {
+	stage, err := s.disk.getMetadata(salvageStageName)
+	if s.wasUsed.Store(len(stage) > 0); len(stage) == 0 || stage[0] == salvageFinished {
 		return err
 	}
-	d.salvageStage.Store(uint32(stage[0]))
+	s.stage.Store(uint32(stage[0]))
 	scanned := make(chan struct{})
-	d.users.Go(func() { _ = d.containError(d.runSalvage(scanned)) }) // Every error ends the boot, and the next one resumes.
+	s.disk.users.Go(func() { _ = s.disk.containError(s.runStages(scanned)) }) // Every error ends the boot, and the next one resumes.
 	select {
 	case <-scanned:
 	case <-time.After(salvageOpenTimeout):
@@ -71,24 +97,24 @@ func (d *Disk) resumeSalvage() error {
 	return nil
 }
 
-// runSalvage runs the remaining stages, and closes scanned after the first scan.
-func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
-	scan := payloadScan{disk: d, minAvailableBytes: d.space.RefreshUsage().AvailableBytes / 2}
-	if files := d.payloads.ListFiles(); d.salvageStage.Load() == salvageScanning {
+// runStages runs the remaining stages, and closes scanned after the first scan.
+func (s *salvager) runStages(scanned chan<- struct{}) (err error) {
+	scan := payloadScan{salvage: s, minAvailableBytes: s.disk.space.RefreshUsage().AvailableBytes / 2}
+	if files := s.disk.payloads.ListFiles(); s.stage.Load() == salvageScanning {
 		scan.files = files[:len(files)-1]
 		err = scan.scanFiles()
 	}
 	if close(scanned); scan.readErr != nil {
-		d.logger.Warn("the payload log has unreadable files, and frees no space until its missing payloads are rebuilt or their objects deleted", "error", scan.readErr)
+		s.disk.logger.Warn("the payload log has unreadable files, and frees no space until its missing payloads are rebuilt or their objects deleted", "error", scan.readErr)
 	}
-	for scannedAt := time.Now(); err == nil && d.host.waitForTick(d.guard.Context().Done(), healthCheckInterval); {
-		current := d.view.Load()
+	for scannedAt := time.Now(); err == nil && s.disk.host.waitForTick(s.disk.guard.Context().Done(), healthCheckInterval); {
+		current := s.disk.view.Load()
 		// An unreadable file may have the last shards of an object. One with a wrong owner or mode is intact, so only repairs may take its space.
-		needsSpace := d.space.HasLostReserve() || d.space.IsFull() && !errors.Is(scan.readErr, fs.ErrPermission)
+		needsSpace := s.disk.space.HasLostReserve() || s.disk.space.IsFull() && !errors.Is(scan.readErr, fs.ErrPermission)
 		keepsFiles := scan.readErr != nil && current.missingPayloadCount > 0 && !needsSpace
 		// By then the disk has every record and every prepare that can still win (I4).
 		if current.isVoting && !current.state.HasLostState && !keepsFiles {
-			return d.dropUnreferencedPayloads()
+			return s.dropUnreferencedPayloads()
 		}
 		if scan.readErr != nil && time.Since(scannedAt) >= salvageRetryInterval {
 			err, scannedAt = scan.scanFiles(), time.Now()
@@ -97,29 +123,29 @@ func (d *Disk) runSalvage(scanned chan<- struct{}) (err error) {
 	return err
 }
 
-// mutateSalvage runs apply, which changes up to count locations, as soon as the index has room.
-func (d *Disk) mutateSalvage(count int, apply func(*batch) error) error {
+// mutateWithRetry runs apply, which changes up to count locations, as soon as the index has room.
+func (s *salvager) mutateWithRetry(count int, apply func(*batch) error) error {
 	for {
-		_, err := d.waitForMutation(d.guard.Context(), count*salvagedEntrySize, apply)
-		if !diskapi.IsRefusal(err) || !d.guard.SleepFor(healthCheckInterval) {
+		_, err := s.disk.waitForMutation(s.disk.guard.Context(), count*salvagedEntrySize, apply)
+		if !diskapi.IsRefusal(err) || !s.disk.guard.SleepFor(healthCheckInterval) {
 			return err
 		}
 	}
 }
 
-func (d *Disk) setSalvageStage(stage byte) error {
-	err := d.mutateSalvage(0, func(b *batch) error { b.setMetadata(salvageStageName, []byte{stage}); return nil })
+func (s *salvager) setStage(stage byte) error {
+	err := s.mutateWithRetry(0, func(b *batch) error { b.setMetadata(salvageStageName, []byte{stage}); return nil })
 	if err == nil {
-		d.salvageStage.Store(uint32(stage))
+		s.stage.Store(uint32(stage))
 	}
 	return err
 }
 
 // storeSalvagedLocations stores each location unless the index has one that is not salvaged. The later of two copies
 // wins, because it may be the rebuild of the earlier.
-func (d *Disk) storeSalvagedLocations(found []payloadlog.Entry) error {
+func (s *salvager) storeSalvagedLocations(found []payloadlog.Entry) error {
 	for chunk := range slices.Chunk(found, salvageBatchCount) {
-		err := d.mutateSalvage(len(chunk), func(b *batch) error {
+		err := s.mutateWithRetry(len(chunk), func(b *batch) error {
 			for _, salvaged := range chunk {
 				key := keyspace.Payload.EncodeWriteID(salvaged.ID)
 				if value, err := b.get(key); err != nil {
@@ -139,24 +165,24 @@ func (d *Disk) storeSalvagedLocations(found []payloadlog.Entry) error {
 }
 
 // dropUnreferencedPayloads ends a salvage. It keeps the salvaged payloads of the records that await a rebuild.
-func (d *Disk) dropUnreferencedPayloads() error {
-	if err := d.visitWriteIDs(keyspace.Missing, func([]byte) bool { return true }, d.resolveCandidates); err != nil {
+func (s *salvager) dropUnreferencedPayloads() error {
+	if err := s.disk.visitWriteIDs(keyspace.Missing, func([]byte) bool { return true }, s.resolveCandidates); err != nil {
 		return err
 	}
-	err := d.visitWriteIDs(keyspace.Payload, payloadlog.IsSalvaged, func(ids []record.WriteID) error {
-		return d.mutateSalvage(len(ids), func(b *batch) error { return b.dropSalvagedPayloads(ids) })
+	err := s.disk.visitWriteIDs(keyspace.Payload, payloadlog.IsSalvaged, func(ids []record.WriteID) error {
+		return s.mutateWithRetry(len(ids), func(b *batch) error { return b.dropSalvagedPayloads(ids) })
 	})
 	if err != nil {
 		return err
 	}
-	return d.setSalvageStage(salvageFinished)
+	return s.setStage(salvageFinished)
 }
 
 // resolveCandidates stores the unframed payloads of ids under their write ids.
-func (d *Disk) resolveCandidates(ids []record.WriteID) error {
+func (s *salvager) resolveCandidates(ids []record.WriteID) error {
 	var found []payloadlog.Entry
 	for _, id := range ids {
-		value, err := d.findUnframedPayload(id)
+		value, err := s.findUnframedPayload(id)
 		if err != nil {
 			return err
 		}
@@ -164,7 +190,7 @@ func (d *Disk) resolveCandidates(ids []record.WriteID) error {
 			found = append(found, payloadlog.Entry{ID: id, Location: location})
 		}
 	}
-	return d.storeSalvagedLocations(found)
+	return s.storeSalvagedLocations(found)
 }
 
 func (b *batch) dropSalvagedPayloads(ids []record.WriteID) error {
@@ -206,7 +232,7 @@ func (d *Disk) visitWriteIDs(space keyspace.Prefix, isSelected func(value []byte
 func (b *batch) reuseSalvagedPayload(id record.WriteID, payload diskapi.Payload) (bool, error) {
 	value, err := b.get(b.encodeWriteID(keyspace.Payload, id))
 	if value == nil && err == nil {
-		value, err = b.disk.findUnframedPayload(id)
+		value, err = b.disk.salvage.findUnframedPayload(id)
 	}
 	if !payloadlog.IsSalvaged(value) || slices.Contains(b.changedPayloads, id) {
 		return false, err
@@ -214,7 +240,7 @@ func (b *batch) reuseSalvagedPayload(id record.WriteID, payload diskapi.Payload)
 	location, err := payloadlog.DecodeLocation(value)
 	compared := b.comparedPayload
 	if compared.Entry != (payloadlog.Entry{ID: id, Location: location}) {
-		compared = b.disk.comparePayload(payloadlog.Entry{ID: id, Location: location}, payload)
+		compared = b.disk.salvage.comparePayload(payloadlog.Entry{ID: id, Location: location}, payload)
 	}
 	if !compared.isEqual {
 		return false, err
@@ -231,19 +257,39 @@ type payloadComparison struct {
 	isEqual bool
 }
 
-func (d *Disk) comparePayload(salvaged payloadlog.Entry, rebuilt diskapi.Payload) payloadComparison {
-	stored, err := d.payloads.Read(salvaged.Location)
+func (s *salvager) comparePayload(salvaged payloadlog.Entry, rebuilt diskapi.Payload) payloadComparison {
+	stored, err := s.disk.payloads.Read(salvaged.Location)
 	if err != nil {
-		d.countReadError(err)
+		s.disk.countReadError(err)
 	}
 	return payloadComparison{salvaged, err == nil && slices.Equal(stored.Header, rebuilt.Header) && slices.Equal(stored.Shard, rebuilt.Shard)}
 }
 
 // compareSalvagedPayload does the read of reuseSalvagedPayload off the committer. It returns the zero value if there is no salvaged copy.
-func (d *Disk) compareSalvagedPayload(request *diskapi.PrepareRequest) payloadComparison {
-	value, _ := d.getLatestValue(nil, keyspace.Payload.EncodeWriteID(request.WriteID)) // The committer repeats the lookup, and reports its error.
+func (s *salvager) compareSalvagedPayload(request *diskapi.PrepareRequest) payloadComparison {
+	value, _ := s.disk.getLatestValue(nil, keyspace.Payload.EncodeWriteID(request.WriteID)) // The committer repeats the lookup, and reports its error.
 	if location, err := payloadlog.DecodeLocation(value); payloadlog.IsSalvaged(value) && err == nil {
-		return d.comparePayload(payloadlog.Entry{ID: request.WriteID, Location: location}, request.Payload)
+		return s.comparePayload(payloadlog.Entry{ID: request.WriteID, Location: location}, request.Payload)
 	}
 	return payloadComparison{}
+}
+
+// findUnframedPayload returns the value of keyspace.Payload for the candidate that is the payload of write id, or else
+// for one that is unreadable, or else nil.
+func (s *salvager) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
+	if s.isFinished() {
+		return nil, nil
+	}
+	prefix := salvage.GetCandidatePrefix(id)
+	err := s.disk.scanLocations(prefix, func(key record.WriteID, location payloadlog.Location) bool {
+		if !bytes.HasPrefix(key[:], prefix) {
+			return false
+		}
+		resolved, isVerified := s.files.ResolveCandidate(id, location)
+		if resolved != nil {
+			value = resolved
+		}
+		return !isVerified
+	})
+	return value, err
 }

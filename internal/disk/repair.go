@@ -30,7 +30,7 @@ func (h *Host) DropTombstones(ctx context.Context, id layout.DiskID, spread time
 func (h *Host) ListMissingPayloads(id layout.DiskID, after record.WriteID, limit int) ([]diskapi.Change, error) {
 	d, err := h.GetDisk(id)
 	if err == nil {
-		err = d.checkScanFinished() // A rebuild would store a second copy of what the scan is about to find.
+		err = d.salvage.checkScanFinished() // A rebuild would store a second copy of what the scan is about to find.
 	}
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/identity"
+	"shardwalk/internal/disk/salvage"
 )
 
 // A subdirectory with a new index looks like the copy of a move, whose collector runs although it does not vote.
@@ -42,7 +43,7 @@ func TestSlowSalvageOfAMovedDiskKeepsItsPayloads(t *testing.T) {
 			writes = append(writes, written)
 		}
 		f.closeHost()
-		f.requireSuccess(quarantineIndex(memory, moved.path))
+		f.requireSuccess(salvage.QuarantineIndex(memory, moved.path))
 		const syncDelay = 10 * healthCheckInterval
 		f.options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpOpenDir && strings.HasSuffix(operation.Path, identity.QuarantineDirectory) {

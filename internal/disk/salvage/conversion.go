@@ -1,4 +1,4 @@
-package disk
+package salvage
 
 import (
 	"bytes"
@@ -23,70 +23,70 @@ import (
 	"shardwalk/internal/record"
 )
 
-// This file prepares the files of a quarantined index for a payloadScan. The journal has the only copy of the last
+// This file prepares the files of a quarantined index for ScanFile. The journal has the only copy of the last
 // payloads. Pebble's tables and logs have those of format version 1.
 
 // convertQuarantinedFile reports whether file may have payloads, and rewrites it so that each is contiguous.
 // A second call does not change it again.
-func (d *Disk) convertQuarantinedFile(file *quarantinedFile) (hasPayloads bool, _ error) {
+func (r *Reader) convertQuarantinedFile(file *QuarantinedFile) (hasPayloads bool, _ error) {
 	var content, converted []byte
 	var readErr error
-	switch name := d.fileSystem.PathBase(file.path); {
+	switch name := r.FS.PathBase(file.Path); {
 	case strings.HasPrefix(name, "journal-"):
-		content, readErr = d.readQuarantinedFile(file)
+		content, readErr = r.readQuarantinedFile(file)
 		if hasPayloads, converted = true, journal.RemoveBlockHeaders(content); len(converted) == len(content) {
 			converted = nil
 		} else {
 			converted = append(converted, make([]byte, len(content)-len(converted))...) // A second call needs whole blocks.
 		}
 	case strings.HasSuffix(name, ".log"):
-		content, readErr = d.readQuarantinedFile(file)
-		converted, hasPayloads = d.extractFromVersion1Log(name, content), file.size > 0
+		content, readErr = r.readQuarantinedFile(file)
+		converted, hasPayloads = r.extractFromVersion1Log(name, content), file.Size > 0
 	case strings.HasSuffix(name, indexfs.TableSuffix):
 		var err error
-		converted, err = d.extractFromTable(file.path)
+		converted, err = r.extractFromTable(file.Path)
 		if hasPayloads = err != nil; drive.FindFailedRead(err) != nil || errors.Is(err, fs.ErrNotExist) {
 			readErr = err
 		}
 	default:
 		hasPayloads = strings.HasPrefix(name, payloadlog.FilePrefix)
 	}
-	if err := d.checkSalvageRead(readErr); err != nil || len(converted) == 0 {
+	if err := r.CheckRead(readErr); err != nil || len(converted) == 0 {
 		return hasPayloads, err
 	}
 	// Without space, the scan still finds the payloads that are not compressed and do not span two blocks.
-	if err := d.replaceQuarantinedFile(file, converted); !drive.IsOutOfSpace(err) {
+	if err := r.replaceQuarantinedFile(file, converted); !drive.IsOutOfSpace(err) {
 		return true, err
 	}
 	return true, nil
 }
 
 // readQuarantinedFile returns zeros for unreadable sectors, and the error of one of them.
-func (d *Disk) readQuarantinedFile(file *quarantinedFile) ([]byte, error) {
-	content, source := make([]byte, file.size), drive.NewFileCache(1, func(uint64) (vfs.File, error) { return d.fileSystem.Open(file.path) })
+func (r *Reader) readQuarantinedFile(file *QuarantinedFile) ([]byte, error) {
+	content, source := make([]byte, file.Size), drive.NewFileCache(1, func(uint64) (vfs.File, error) { return r.FS.Open(file.Path) })
 	defer source.Close()
-	return content, d.readIntactSectors(source, 0, content, 0)
+	return content, r.ReadIntactSectors(source, 0, content, 0)
 }
 
-func (d *Disk) replaceQuarantinedFile(replaced *quarantinedFile, content []byte) error {
-	temporaryPath := d.fileSystem.PathJoin(d.path, identity.EntryPrefix+"journal.tmp")
-	file, err := d.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+func (r *Reader) replaceQuarantinedFile(replaced *QuarantinedFile, content []byte) error {
+	temporaryPath := r.FS.PathJoin(r.Path, identity.EntryPrefix+"journal.tmp")
+	file, err := r.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = d.fileSystem.Rename(temporaryPath, replaced.path)
+		err = r.FS.Rename(temporaryPath, replaced.Path)
 	}
 	if err != nil {
-		return errors.Join(err, d.fileSystem.Remove(temporaryPath))
+		return errors.Join(err, r.FS.Remove(temporaryPath))
 	}
-	replaced.size = uint64(len(content))
+	replaced.Size = uint64(len(content))
 	return nil
 }
 
 // appendVersion1Frame appends a frame if key and value are an index entry with a payload.
-func (d *Disk) appendVersion1Frame(frames, key, value []byte) []byte {
+func (r *Reader) appendVersion1Frame(frames, key, value []byte) []byte {
 	if len(key) != 1+len(record.WriteID{}) || keyspace.Prefix(key[0]) != keyspace.Payload || len(value) == 0 || payloadlog.IsLocation(value) {
 		return frames
 	}
@@ -94,16 +94,16 @@ func (d *Disk) appendVersion1Frame(frames, key, value []byte) []byte {
 	if err != nil {
 		return frames
 	}
-	return d.payloads.AppendFrame(frames, record.WriteID(key[1:]), payload)
+	return r.Log.AppendFrame(frames, record.WriteID(key[1:]), payload)
 }
 
 // extractFromTable returns the payloads before the first damaged block of a table, and after the last.
-func (d *Disk) extractFromTable(path string) (frames []byte, _ error) {
-	file, err := d.fileSystem.Open(path)
+func (r *Reader) extractFromTable(path string) (frames []byte, _ error) {
+	file, err := r.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	damage, err := d.guard.VerifyTable(d.guard.Context(), file, func(table *sstable.Reader) error {
+	damage, err := r.Guard.VerifyTable(r.Guard.Context(), file, func(table *sstable.Reader) error {
 		bounds := keyspace.Payload.GetBounds()
 		iterator, err := table.NewIter(sstable.NoTransforms, bounds.LowerBound, bounds.UpperBound, sstable.AssertNoBlobHandles)
 		if err != nil {
@@ -113,7 +113,7 @@ func (d *Disk) extractFromTable(path string) (frames []byte, _ error) {
 		for range 2 {
 			for ; entry != nil; entry = advance() {
 				if value, _, err := entry.Value(nil); err == nil {
-					frames = d.appendVersion1Frame(frames, entry.K.UserKey, value)
+					frames = r.appendVersion1Frame(frames, entry.K.UserKey, value)
 				}
 			}
 			if iterator.Error() != nil {
@@ -126,7 +126,7 @@ func (d *Disk) extractFromTable(path string) (frames []byte, _ error) {
 }
 
 // extractFromVersion1Log returns the payloads of a write-ahead log. After an error it resumes at the next block.
-func (d *Disk) extractFromVersion1Log(name string, content []byte) (frames []byte) {
+func (r *Reader) extractFromVersion1Log(name string, content []byte) (frames []byte) {
 	const blockSize = 32 << 10
 	number := pebble.SSTableInfo{}.BackingSSTNum // Its type is internal to Pebble.
 	_, _ = fmt.Sscanf(name, "%d", &number)       // No record matches a wrong number.
@@ -139,7 +139,7 @@ func (d *Disk) extractFromVersion1Log(name string, content []byte) (frames []byt
 			}
 			operations := batchrepr.Read(encoded)
 			for _, key, value, isFound, _ := operations.Next(); isFound; _, key, value, isFound, _ = operations.Next() {
-				frames = d.appendVersion1Frame(frames, key, value)
+				frames = r.appendVersion1Frame(frames, key, value)
 			}
 			readSize = int(reader.Offset())
 		}

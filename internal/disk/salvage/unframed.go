@@ -1,7 +1,6 @@
-package disk
+package salvage
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -30,12 +29,12 @@ func encodeCandidatePrefix(fingerprint uint32) []byte {
 }
 
 // parseUnframedHeader returns the candidate that content starts with, which is at the file and offset of location.
-func (d *Disk) parseUnframedHeader(content []byte, location payloadlog.Location) (found payloadlog.Entry, isHeader bool) {
+func (r *Reader) parseUnframedHeader(content []byte, location payloadlog.Location) (found payloadlog.Entry, isHeader bool) {
 	const dictionarySize, firstAlgorithm, lastAlgorithm, maxHeaderSize, checksumSize = 19, 12, 16, 32 << 10, 4
 	if len(content) < 2 || content[0] != unframedHeaderFormat {
 		return found, false
 	}
-	if cluster, dataShards := d.options.Layout, int(content[1]); dataShards > cluster.Quorum() || dataShards < cluster.Quorum()-cluster.Parity() {
+	if cluster, dataShards := r.Layout, int(content[1]); dataShards > cluster.Quorum() || dataShards < cluster.Quorum()-cluster.Parity() {
 		return found, false
 	}
 	content = content[:min(len(content), maxHeaderSize)]
@@ -62,43 +61,13 @@ func (d *Disk) parseUnframedHeader(content []byte, location payloadlog.Location)
 	return found, true
 }
 
-// findUnframedPayload returns the value of keyspace.Payload for the candidate that is the payload of write id, or else
-// for one that is unreadable, or else nil.
-func (d *Disk) findUnframedPayload(id record.WriteID) (value []byte, _ error) {
-	if d.salvageStage.Load() == salvageFinished {
-		return nil, nil
-	}
-	seed := xxh3.HashSeed(id[:], 0)
-	prefix := encodeCandidatePrefix(uint32(seed))
-	err := d.scanLocations(prefix, func(key record.WriteID, location payloadlog.Location) bool {
-		if !bytes.HasPrefix(key[:], prefix) {
-			return false
-		}
-		// The shard ends at the next candidate, unless that one is spurious or the next header is damaged.
-		const maxShardSize = 256<<10 + 8 // The limit of release 0.2.0, not diskapi.MaxInlineSize.
-		maxSize := min(maxShardSize, d.payloads.GetSealedSize(location.FileNumber)-location.Offset-location.HeaderSize)
-		for _, sizes := range [][2]uint64{{location.ShardSize, min(location.ShardSize, maxSize)}, {0, maxSize}} {
-			shardSize, readErr := d.findShardSize(location, seed, sizes[0], sizes[1])
-			if shardSize != 0 {
-				location.ShardSize = shardSize
-				value = location.AppendTo(nil)
-				return false
-			} else if readErr != nil {
-				value = location.AppendTo(nil)
-			}
-		}
-		return true
-	})
-	return value, err
-}
-
 // findShardSize returns the size from minSize to maxSize at which the candidate's shard has a valid checksum, or zero.
-func (d *Disk) findShardSize(location payloadlog.Location, seed, minSize, maxSize uint64) (_ uint64, readErr error) {
+func (r *Reader) findShardSize(location payloadlog.Location, seed, minSize, maxSize uint64) (_ uint64, readErr error) {
 	const checksumSize = 8
 	content := make([]byte, location.HeaderSize+maxSize)
-	readErr = d.readIntactSectors(d.payloads.GetReaders(), location.FileNumber, content, location.Offset)
+	readErr = r.ReadIntactSectors(r.Log.GetReaders(), location.FileNumber, content, location.Offset)
 	address := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, seed), 0)
-	addressHash := xxh3.Hash(append(address, byte(d.id.Index), content[1], byte(d.options.Layout.SetSize())))
+	addressHash := xxh3.Hash(append(address, byte(r.DiskIndex), content[1], byte(r.Layout.SetSize())))
 	shard, hasher, hashedSize := content[location.HeaderSize:], xxh3.New(), uint64(0)
 	for blockSize := max(minSize, checksumSize+1) - checksumSize; blockSize+checksumSize <= maxSize; blockSize++ {
 		_, _ = hasher.Write(shard[hashedSize:blockSize]) // It never fails.
@@ -107,4 +76,28 @@ func (d *Disk) findShardSize(location payloadlog.Location, seed, minSize, maxSiz
 		}
 	}
 	return 0, readErr
+}
+
+// GetCandidatePrefix returns the start of the keys, in keyspace.Payload, of the candidates for the payload of write id.
+func GetCandidatePrefix(id record.WriteID) []byte {
+	return encodeCandidatePrefix(uint32(xxh3.HashSeed(id[:], 0)))
+}
+
+// ResolveCandidate returns the value of keyspace.Payload for the candidate at location if that is the payload of write id,
+// which sets isVerified, or if it is unreadable. Otherwise value is nil.
+func (r *Reader) ResolveCandidate(id record.WriteID, location payloadlog.Location) (value []byte, isVerified bool) {
+	seed := xxh3.HashSeed(id[:], 0)
+	// The shard ends at the next candidate, unless that one is spurious or the next header is damaged.
+	const maxShardSize = 256<<10 + 8 // The limit of release 0.2.0, not diskapi.MaxInlineSize.
+	maxSize := min(maxShardSize, r.Log.GetSealedSize(location.FileNumber)-location.Offset-location.HeaderSize)
+	for _, sizes := range [][2]uint64{{location.ShardSize, min(location.ShardSize, maxSize)}, {0, maxSize}} {
+		shardSize, readErr := r.findShardSize(location, seed, sizes[0], sizes[1])
+		if shardSize != 0 {
+			location.ShardSize = shardSize
+			return location.AppendTo(nil), true
+		} else if readErr != nil {
+			value = location.AppendTo(nil)
+		}
+	}
+	return value, false
 }
