@@ -245,7 +245,7 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 		return d.containError(d.publishBatch(nil))
 	}
 	next := b.view
-	defer d.signalSyncMark()
+	defer d.syncMarks.signalSyncMark()
 	return d.containError(d.publishBatch(&next))
 }
 

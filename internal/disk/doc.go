@@ -6,4 +6,7 @@
 //
 // One goroutine for each disk, the committer, makes all changes (committer.go, batch.go). Readers never
 // wait for it (view.go).
+//
+// The subpackages have what needs no *Disk: the formats (identity, keyspace), the files (journal, indexfs, payloadlog,
+// shardfiles, space), their faults (drive, badsector, salvage, restore), and memory (reservation, rangedigest, keyfilter).
 package disk

@@ -81,7 +81,7 @@ func (c *payloadCollector) collectIfDue() error {
 			return err
 		}
 	}
-	if err := c.disk.migrateIndexedPayloads(); err != nil && !diskapi.IsRefusal(err) {
+	if err := (payloadMigration{c.disk}).moveIndexedPayloads(); err != nil && !diskapi.IsRefusal(err) {
 		return err
 	}
 	for c.disk.guard.Context().Err() == nil && !time.Now().Before(c.nextRound) {
@@ -123,7 +123,7 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 		c.nextRound = start.Add(healthCheckInterval)
 		return nil
 	}
-	files, garbage, err := d.measurePayloadFiles()
+	files, garbage, err := c.measurePayloadFiles()
 	if err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (c *payloadCollector) runRound(estimatedGarbage, limit uint64) error {
 			return err
 		}
 	}
-	if err := d.emptyPayloadFiles(victims); err != nil {
+	if err := c.emptyPayloadFiles(victims); err != nil {
 		return err
 	}
 	for _, victim := range victims {
@@ -189,17 +189,17 @@ func (c *payloadCollector) removeFiles(victims map[uint64]payloadlog.FileUsage, 
 }
 
 // measurePayloadFiles returns the files in ascending order, and the sum of their garbage.
-func (d *Disk) measurePayloadFiles() (files []payloadlog.FileUsage, garbage uint64, err error) {
+func (c *payloadCollector) measurePayloadFiles() (files []payloadlog.FileUsage, garbage uint64, err error) {
 	// A batch seals a file before the index has its locations in it. The end of this mutation follows both, so no
 	// later scan misses a payload in the listed bytes.
 	var listed []payloadlog.File
-	if _, err := d.waitForMutation(d.guard.Context(), 0, func(*batch) error { listed = d.payloads.ListFiles(); return nil }); err != nil {
+	if _, err := c.disk.waitForMutation(c.disk.guard.Context(), 0, func(*batch) error { listed = c.disk.payloads.ListFiles(); return nil }); err != nil {
 		return nil, 0, err
 	}
 	for _, file := range listed {
 		files, garbage = append(files, payloadlog.FileUsage{File: file}), garbage+file.Size
 	}
-	err = d.scanLocations(nil, func(_ record.WriteID, location payloadlog.Location) bool {
+	err = c.disk.scanLocations(nil, func(_ record.WriteID, location payloadlog.Location) bool {
 		index, isFound := slices.BinarySearchFunc(files, location.FileNumber, func(file payloadlog.FileUsage, number uint64) int { return cmp.Compare(file.Number, number) })
 		if isFound && location.Offset < files[index].Size {
 			files[index].LiveBytes, garbage = files[index].LiveBytes+location.GetSize(), garbage-location.GetSize()

@@ -19,7 +19,7 @@ func (b *batch) openPayloadLog(appends []payloadlog.Append) error {
 	}
 	reportDamage := func(number uint64, err error) {
 		d.countReadError(err)
-		d.readFailures.Add([]uint64{number}, nil)
+		d.readChecker.queue.Add([]uint64{number}, nil)
 	}
 	log.OpenFiles(func(number uint64, err error) {
 		reportDamage(number, err)

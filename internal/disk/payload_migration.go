@@ -14,9 +14,13 @@ import (
 // migrationStepBytes of payloads are stored twice before a compaction removes them from the index.
 const migrationStepBytes = 8 << 20
 
-// migrateIndexedPayloads moves the payloads of format version 1 to the log, where they outlive the index (I18).
+// payloadMigration moves the payloads of format version 1 out of the index of an open disk.
+type payloadMigration struct{ disk *Disk }
+
+// moveIndexedPayloads moves the payloads of format version 1 to the log, where they outlive the index (I18).
 // It pauses while the disk is short of space.
-func (d *Disk) migrateIndexedPayloads() error {
+func (m payloadMigration) moveIndexedPayloads() error {
+	d := m.disk
 	start, movedBytes := []byte{byte(keyspace.Payload)}, 0
 	hasSpace := func() bool { return d.space.GetUsableBytes() > 4*migrationStepBytes }
 	if d.view.Load().state.HasOnlyLoggedPayloads || !hasSpace() {
@@ -31,7 +35,7 @@ func (d *Disk) migrateIndexedPayloads() error {
 			// The wait cannot be cancelled: the committer answers every mutation, if only with ErrOffline.
 			_, err = d.waitForMutation(context.Background(), maxRelocatedBytes, func(b *batch) (err error) {
 				initialSize := d.payloads.GetSize()
-				ids, err = b.movePayloadsToLog(ids)
+				ids, err = m.movePayloadsToLog(b, ids)
 				movedBytes += int(d.payloads.GetSize() - initialSize)
 				return err
 			})
@@ -52,7 +56,7 @@ func (d *Disk) migrateIndexedPayloads() error {
 }
 
 // movePayloadsToLog moves about maxRelocatedBytes of the payloads of ids, and returns the remaining ids.
-func (b *batch) movePayloadsToLog(ids []record.WriteID) ([]record.WriteID, error) {
+func (payloadMigration) movePayloadsToLog(b *batch, ids []record.WriteID) ([]record.WriteID, error) {
 	var relocations []relocation
 	for size := 0; len(ids) > 0 && size < maxRelocatedBytes; ids = ids[1:] {
 		value, err := b.get(b.encodeWriteID(keyspace.Payload, ids[0]))

@@ -28,12 +28,12 @@ type relocation struct {
 
 // emptyPayloadFiles is relocatePayloads, except that a lack of space leaves victims with the files that are empty by then.
 // Their deletion makes room for the rest. It returns diskapi.ErrFull only if there is no such file.
-func (d *Disk) emptyPayloadFiles(victims map[uint64]payloadlog.FileUsage) error {
-	refusal := d.relocatePayloads(victims)
+func (c *payloadCollector) emptyPayloadFiles(victims map[uint64]payloadlog.FileUsage) error {
+	refusal := c.relocatePayloads(victims)
 	if !errors.Is(refusal, diskapi.ErrFull) {
 		return refusal
 	}
-	err := d.scanLocations(nil, func(_ record.WriteID, location payloadlog.Location) bool {
+	err := c.disk.scanLocations(nil, func(_ record.WriteID, location payloadlog.Location) bool {
 		delete(victims, location.FileNumber)
 		return len(victims) > 0
 	})
@@ -45,22 +45,22 @@ func (d *Disk) emptyPayloadFiles(victims map[uint64]payloadlog.FileUsage) error 
 
 // relocatePayloads moves every payload out of victims, which are sealed. A file with an unreadable payload
 // leaves victims until that payload is rebuilt.
-func (d *Disk) relocatePayloads(victims map[uint64]payloadlog.FileUsage) error {
+func (c *payloadCollector) relocatePayloads(victims map[uint64]payloadlog.FileUsage) error {
 	var start []byte
 	for len(victims) > 0 {
 		var relocations []relocation
 		var size uint64
 		maxCount := maxRelocatedCount
-		if d.space.HasLostReserve() {
+		if c.disk.space.HasLostReserve() {
 			maxCount = maxSmallRelocatedCount
 		}
-		err := d.scanLocations(start, func(id record.WriteID, location payloadlog.Location) bool {
+		err := c.disk.scanLocations(start, func(id record.WriteID, location payloadlog.Location) bool {
 			if _, isVictim := victims[location.FileNumber]; !isVictim {
 				return true
 			}
-			payload, err := d.payloads.Read(location)
+			payload, err := c.disk.payloads.Read(location)
 			if err != nil {
-				d.noteFailedRead(id, location.FileNumber, err)
+				c.disk.readChecker.noteFailedRead(id, location.FileNumber, err)
 				delete(victims, location.FileNumber)
 				return true
 			}
@@ -70,7 +70,7 @@ func (d *Disk) relocatePayloads(victims map[uint64]payloadlog.FileUsage) error {
 		if err != nil || len(relocations) == 0 {
 			return err
 		}
-		_, err = d.waitForMutation(d.guard.Context(), 0, func(b *batch) error {
+		_, err = c.disk.waitForMutation(c.disk.guard.Context(), 0, func(b *batch) error {
 			unchanged, err := b.selectUnchangedPayloads(relocations)
 			if err != nil {
 				return err
@@ -80,7 +80,7 @@ func (d *Disk) relocatePayloads(victims map[uint64]payloadlog.FileUsage) error {
 		if err != nil {
 			return err
 		}
-		d.metrics.relocatedBytes.Add(float64(size))
+		c.disk.metrics.relocatedBytes.Add(float64(size))
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 // relocateAllPayloads seals the active file, and moves the payloads out of every sealed one.
 func (f *hostFixture) relocateAllPayloads(afterSeal func()) error {
 	d := f.getDisk()
-	files, _, err := d.measurePayloadFiles()
+	files, _, err := (&payloadCollector{disk: d}).measurePayloadFiles()
 	f.requireSuccess(err)
 	f.requireSuccess(d.sealPayloadFile(files[len(files)-1].Number))
 	victims := map[uint64]payloadlog.FileUsage{}
@@ -26,7 +26,7 @@ func (f *hostFixture) relocateAllPayloads(afterSeal func()) error {
 		victims[file.Number] = file
 	}
 	afterSeal()
-	return d.relocatePayloads(victims)
+	return (&payloadCollector{disk: d}).relocatePayloads(victims)
 }
 
 // Each payload and their sum are below the sizes from which a client's batch syncs the payload log.

@@ -66,9 +66,9 @@ func (d *Disk) readRecords(keys []record.Key) ([]record.Record, error) {
 	var readers sync.WaitGroup
 	for range min(len(keys), maxParallelLookups) - 1 {
 		select {
-		case d.readSlots <- struct{}{}:
+		case d.tasks.readSlots <- struct{}{}:
 			readers.Go(func() {
-				defer func() { <-d.readSlots }()
+				defer func() { <-d.tasks.readSlots }()
 				growStack(0)
 				readRemaining()
 			})

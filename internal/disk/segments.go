@@ -77,7 +77,7 @@ func (s *leftoverSearch) searchIfDue() error {
 }
 
 func (d *Disk) startSegmentWrite(request *diskapi.WriteSegmentRequest, respond func(*diskapi.EmptyReply, error)) {
-	d.startShardWrite(len(request.Data), func(err error) {
+	d.tasks.startShardWrite(len(request.Data), func(err error) {
 		if err != nil {
 			respond(nil, err)
 			return
@@ -117,7 +117,7 @@ func (d *Disk) readSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSe
 		return reply, nil
 	}
 	// One bad sector does not take the disk offline.
-	d.noteFailedSegmentRead(request.Segment, err)
+	d.readChecker.noteFailedSegmentRead(request.Segment, err)
 	return nil, fmt.Errorf("read %d bytes at %d of write %s segment %d: %w", request.Size, request.Offset, request.Segment.WriteID, request.Segment.Index, d.classifyReadError(err))
 }
 

@@ -121,7 +121,7 @@ func TestOutdatedMarkIsNoEvidenceOfARollback(t *testing.T) {
 }
 
 func writeSyncMark(d *Disk, cursor diskapi.Cursor) error {
-	file := d.newSyncMarkFile()
+	file := d.syncMarks.newSyncMarkFile()
 	defer file.Close()
 	return file.Write(d.view.Load().state.newSyncMark(cursor))
 }

@@ -32,7 +32,7 @@ func TestMarkWithoutABootNumberCountsOnlyUntilTheFirstVote(t *testing.T) {
 		f.closeHost()
 		f.options.SyncMarks = SyncMarkDirectory{FS: vfs.NewMem(), Path: "/"}
 		f.openHost()
-		path := f.getDisk().newSyncMarkFile().GetPath()
+		path := f.getDisk().syncMarks.newSyncMarkFile().GetPath()
 		restartWithLegacyMark := func() (isRolledBack bool) {
 			f.closeHost()
 			time.Sleep(time.Second)
@@ -59,7 +59,7 @@ func TestPowerLossRestoresNoMarkWithoutABootNumber(t *testing.T) {
 		f.closeHost()
 		f.options.SyncMarks = SyncMarkDirectory{FS: cache, Path: "/"}
 		f.openHost()
-		path := f.getDisk().newSyncMarkFile().GetPath()
+		path := f.getDisk().syncMarks.newSyncMarkFile().GetPath()
 		f.closeHost()
 		time.Sleep(time.Second)
 		f.writeLegacyMark(path, cursor)
