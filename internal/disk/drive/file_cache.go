@@ -15,7 +15,7 @@ type FileCache struct {
 
 	mutex sync.Mutex // Guards the fields below. No I/O happens under it.
 	files *simplelru.LRU[uint64, *SharedFile]
-	// evictionCount counts the calls of evict.
+	// evictionCount counts the calls of Evict.
 	evictionCount uint64
 }
 

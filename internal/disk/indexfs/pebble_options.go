@@ -65,7 +65,7 @@ func NewPebbleOptions(guard *Guard, logger *slog.Logger) *pebble.Options {
 	// pools channels, which testing/synctest forbids, so simulated file systems get columnar blocks.
 	options.Experimental.EnableColumnarBlocks = func() bool { return vfs.Root(guard) != vfs.Default }
 	options.Experimental.FileCacheShards = 1
-	// These compactions rewrote all records several times for each purge. forceCompactions bounds the
+	// These compactions rewrote all records several times for each purge. The disk's maintenance bounds the
 	// deletion markers instead (journal/decisions/disks/compaction.md).
 	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	// Despite its name, this is the default scheduler without its 100 ms ticker. The ticker only notices a

@@ -228,7 +228,7 @@ func (l *Log) Read(location Location) (diskapi.Payload, error) {
 // minPooledPayloadSize is the size from which a pooled buffer costs less than a new one.
 const minPooledPayloadSize = 8 << 10
 
-// ReadInto is read. Unless pooled is nil, it may store a new Block there, to which the result then refers.
+// ReadInto is Read. Unless pooled is nil, it may store a new Block there, to which the result then refers.
 func (l *Log) ReadInto(location Location, pooled *diskapi.Block) (diskapi.Payload, error) {
 	location.Offset += location.PrefixSize
 	var content []byte

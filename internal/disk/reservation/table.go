@@ -80,7 +80,7 @@ type evictedGeneration struct {
 
 // Table holds the reservations of the recently written keys, in bounded memory (I10). It replaces
 // whatever it evicts by bounds that apply to every key, so an eviction can delay or refuse a write, but never
-// misorder one. It is safe for concurrent use after its first reset.
+// misorder one. It is safe for concurrent use after its first Reset.
 type Table struct {
 	mutex  sync.Mutex // Guards the fields below.
 	seed   uint64
@@ -110,7 +110,7 @@ type PriorActivity struct {
 	HasOtherRequest bool
 }
 
-// Reset forgets everything. highest is at least every counter that was ever stored or reserved.
+// Reset empties the table. highest is at least every counter that was ever stored or reserved.
 func (t *Table) Reset(highest uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -251,7 +251,7 @@ func (t *Table) NoteRecord(key record.Key, stored *record.Record, floor uint64) 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.current == nil {
-		return // The first reset covers the counter.
+		return // The first Reset covers the counter.
 	}
 	hash, activity := t.takeLocked(key, floor, 0)
 	activity.committed, activity.modifiedMillis = max(activity.committed, stored.Version.Counter), max(activity.modifiedMillis, stored.ModifiedMillis)

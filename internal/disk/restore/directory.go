@@ -16,7 +16,7 @@ import (
 type Directory struct {
 	FS   *drive.FS
 	Path string
-	// IndexFS and guard are the file systems of the boot's index.
+	// IndexFS and Guard are the file systems of the boot's index.
 	IndexFS vfs.FS
 	Guard   *indexfs.Guard
 	// VerifyOpeningStamp fails unless Path leads to the directory with which the open began.

@@ -25,7 +25,7 @@ type Reader struct {
 	CountReadError func(error)
 	// VerifyOpeningStamp fails unless Path leads to the directory with which the open began.
 	VerifyOpeningStamp func() error
-	// CheckRead returns nil if the bytes that a read error, or nil, has kept from the salvage may be discarded.
+	// CheckRead returns nil for nil, and for a read error whose bytes may be discarded.
 	CheckRead func(error) error
 	// CheckInaccessibleEntry returns nil if a quarantined file or directory whose lookup has failed may be skipped.
 	CheckInaccessibleEntry func(error) error

@@ -36,7 +36,8 @@ type candidate struct {
 
 type byteRange struct{ start, end int64 }
 
-// Pin makes segments candidates, and postpones deletions for the write until unpin. It returns deletionDone.
+// Pin makes segments candidates, and postpones deletions for the write until Unpin.
+// The result is nil, or is closed when the deletion in progress has ended.
 func (s *Store) Pin(id record.WriteID, segments []diskapi.Segment) <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -57,7 +58,7 @@ func (s *Store) addCandidateLocked(id record.WriteID) *candidate {
 	return s.candidates[id]
 }
 
-// PinAndWait is pin, and waits for a deletion in progress.
+// PinAndWait is Pin, and waits for a deletion in progress.
 func (s *Store) PinAndWait(id record.WriteID, segments []diskapi.Segment) {
 	if deletionDone := s.Pin(id, segments); deletionDone != nil {
 		<-deletionDone

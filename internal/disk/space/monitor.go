@@ -67,7 +67,7 @@ type Monitor struct {
 	lastReproposalRefusal atomic.Pointer[time.Time]
 	// openingBytes was the free space at the open.
 	openingBytes uint64
-	// The fields below belong to the caller of refresh.
+	// The fields below belong to the caller of Refresh.
 	repayment           deficitRepayment
 	hasBallastDirectory bool
 }
@@ -89,7 +89,7 @@ func NewMonitor(fileSystem *drive.FS, path string) *Monitor {
 // Reserve accounts for a client's payload, or returns ErrFull.
 func (m *Monitor) Reserve(size int) error { return m.reserveAbove(m.repairBacklog.Load(), size) }
 
-// ReserveForRepair is reserve for a rebuilt payload, which may take three quarters of the reserve. If another program
+// ReserveForRepair is Reserve for a rebuilt payload, which may take three quarters of the reserve. If another program
 // had taken that before the open, repairs get half of what it left, and two ballast files. They always leave room
 // for a compaction or a flush.
 func (m *Monitor) ReserveForRepair(size int) error {

@@ -14,3 +14,4 @@
 | [payload-salvage](payload-salvage.md) | Payloads outlive their index; failed reads; the space of deleted metadata. |
 | [repair-space](repair-space.md) | Space for repairs and migrations, and what damaging each kind of file found. |
 | [encryption-at-rest](encryption-at-rest.md) | The test of the advice on LUKS. |
+| [package-split](package-split.md) | Ten subpackages that need no open disk, and what stays in `disk`. |
