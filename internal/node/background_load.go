@@ -75,22 +75,21 @@ func (b *latencyBaseline) computeQueueDelay(latency time.Duration, slack float64
 	return max(latency-time.Duration(slack*float64(min(b.current, b.previous))), 0)
 }
 
-// register answers the polls of peers, and counts the calls that a client's request causes. A lease stands for a whole transfer.
+// register answers the polls of peers, and counts the leases, each of which stands for a whole transfer.
 func (m *loadMeter) register(mux *rpc.Mux) {
 	clientsMethod.HandleInline(mux, func(_ *rpc.JSONMessage[struct{}], respond func(*rpc.JSONMessage[bool], error)) {
 		respond(&rpc.JSONMessage[bool]{Value: m.hasOwnClients()}, nil)
 	})
 	admit := mux.Admit
 	mux.Admit = func(method rpc.MethodID, payload []byte) ([]byte, error) {
-		switch method {
-		case diskapi.Commit.ID, diskapi.Read.ID:
-			m.addClientCalls(1)
-		case diskapi.Lease.ID:
+		if method == diskapi.Lease.ID {
 			m.addClientCalls(minClientCallCount)
 		}
 		return admit(method, payload)
 	}
 }
+
+func (m *loadMeter) addClientCall() { m.addClientCalls(1) }
 
 // addClientCalls reads the clock once for each minClientCallCount calls.
 func (m *loadMeter) addClientCalls(count int64) {

@@ -42,6 +42,7 @@ type bucketScan struct {
 
 // scanBucket starts again if the rules change meanwhile.
 func (s *Service) scanBucket(ctx context.Context, name string, set layout.SetIndex) (hasFailedDeletion bool, _ error) {
+	ctx = background.MarkContext(ctx)
 	err := s.options.Buckets.WithBucket(ctx, name, func(current bucket.Bucket) (err error) {
 		scan := bucketScan{Service: s, bucket: current, set: set}
 		document := current.Settings.Get(bucket.SettingLifecycle)

@@ -122,6 +122,29 @@ func TestRebuildYieldsOnlyToClientsAndEnds(t *testing.T) {
 	})
 }
 
+// The reads and commits of expiry are no sign of clients.
+func TestExpiryYieldsOnlyToClients(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const objectCount, diskCount = 100, 4
+	runWithAndWithoutClients(t, 0, 0, func(base *moveScript, hasClients bool) {
+		s := newExpiryScript(base.script, false)
+		for number := range objectCount {
+			s.putVersion(fmt.Sprint(number))
+		}
+		s.setLifecycle(pastDateRule)
+		time.Sleep(2 * time.Second)
+		commitCount := s.countRequests(diskapi.Commit.ID)
+		waitForScan := startTask(func() bool { return s.scanOn(0) == nil })
+		if time.Sleep(5 * time.Second); (commitCount.Load() < objectCount*diskCount) != hasClients {
+			s.test.Errorf("expected fewer than %d commits only beside clients, actual %d", objectCount*diskCount, commitCount.Load())
+		}
+		if hasEnded := waitForScan(); !hasClients && !hasEnded {
+			s.test.Error("expected the scan to end")
+		}
+	})
+}
+
 // The new nodes serve no client, so only their sources know of any.
 func TestMoveYieldsToTheClientsOfItsSourcesAndEnds(t *testing.T) {
 	slowtest.SkipIfShort(t)
