@@ -88,6 +88,7 @@ func (p *copyPass) storeWrites(ctx context.Context, writes []disk.CopiedWrite, t
 		}
 	}
 	p.copiedBytes.Add(float64(byteCount))
+	p.copiedCost += cost
 	return errors.Join(p.target.StoreWrites(ctx, writes), throttle.wait(cost))
 }
 
@@ -124,6 +125,7 @@ func (p *copyPass) transferSegment(ctx context.Context, file diskapi.SegmentID, 
 			return err
 		}
 		p.copiedBytes.Add(float64(request.Size))
+		p.copiedCost += request.Size
 		if err := errors.Join(p.target.WriteSegment(file, offset, reply.Data), throttle.wait(request.Size)); err != nil {
 			return err
 		}

@@ -176,16 +176,29 @@ func (s *script) startOtherCopies(ctx context.Context, node int) {
 func TestPacedMoveOvertakesAnImportOfAscendingKeys(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const roundCount, writesPerRound = 100, 48
+	expectSwitchBesideImport(t, 6, 100, func(round, index int) string { return fmt.Sprintf("~%03d/%02d", round, index) })
+}
+
+// Each page of the scan has both old and new keys, and the pages multiply faster than the share of a move would pass them.
+func TestPacedMoveOvertakesAnImportOfScatteredKeys(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	expectSwitchBesideImport(t, 30, 90, func(round, index int) string { return fmt.Sprintf("~%02d/%03d", index, round) })
+}
+
+// expectSwitchBesideImport starts a move after initialRoundCount rounds of writes, and expects its switch before round roundCount.
+func expectSwitchBesideImport(t *testing.T, initialRoundCount, roundCount int, formatKey func(round, index int) string) {
+	t.Helper()
+	const writesPerRound = 48
 	runMoveScript(t, newPacedScenario(), func(s *moveScript) {
 		importKeys := func(round int) {
 			keys := make([]string, writesPerRound)
 			for index := range keys {
-				keys[index] = fmt.Sprintf("~%03d/%02d", round, index)
+				keys[index] = formatKey(round, index)
 			}
 			runConcurrently(keys, s.strict, func(c *client, key string) { c.putContent(key, s.newContentOfSize(10)) })
 		}
-		for round := range 6 {
+		for round := range initialRoundCount {
 			importKeys(round)
 		}
 		s.strict.putObject(scriptKey)
@@ -198,7 +211,7 @@ func TestPacedMoveOvertakesAnImportOfAscendingKeys(t *testing.T) {
 		s.addQueueDelay()
 		time.Sleep(5 * time.Second)
 		s.startFullMove()
-		for round := 6; s.observeTable().Sets[0].ID == 0; round++ {
+		for round := initialRoundCount; s.observeTable().Sets[0].ID == 0; round++ {
 			if round == roundCount {
 				s.test.Errorf("expected a switch within %d rounds of writes", roundCount)
 				return
