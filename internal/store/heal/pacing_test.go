@@ -10,6 +10,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
 )
 
@@ -237,4 +238,43 @@ func TestSlowRebuildDoesNotSearchForDeletedPayloads(t *testing.T) {
 			c.t.Errorf("expected no reads of payloads, actual %d", readCount.Load())
 		}
 	})
+}
+
+// The limit admits two attempts a second, so the prepares would keep the disk healing for 20 s.
+func TestSlowHealingAttemptsOnlyPreparesThatStayUncommitted(t *testing.T) {
+	t.Parallel()
+	const prepareCount = 40
+	for _, areInFlight := range []bool{false, true} {
+		t.Run(fmt.Sprint("areInFlight=", areInFlight), func(t *testing.T) {
+			runCluster(t, testOptions{settings: Settings{RebuildBytesPerSecond: 2 * minRebuildCost}}, func(c *testCluster) {
+				c.stopNode(0)
+				var prepares []*diskapi.PrepareRequest
+				for index := range prepareCount {
+					request := &diskapi.PrepareRequest{
+						Disk: getDiskID(1), Key: newKey(fmt.Sprint(index)), WriteID: record.NewWriteID(time.Now()), Payload: diskapi.Payload{Header: []byte("m")},
+					}
+					_, err := diskapi.Prepare.Call(c.t.Context(), c.Client, 1, request)
+					c.check(err)
+					prepares = append(prepares, request)
+				}
+				var readCount atomic.Int32
+				c.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+					if !message.IsReply && message.Method == diskapi.ReadPayload.ID && message.To == 1 {
+						readCount.Add(1)
+					}
+					return rpctest.Deliver
+				})
+				c.StartNode(0)
+				c.waitUntil("the first attempt has begun", time.Minute, func() bool { return readCount.Load() > 0 })
+				for index := 0; areInFlight && index < prepareCount; index++ {
+					_, err := diskapi.DiscardPrepare.Call(c.t.Context(), c.Client, 1, &diskapi.DiscardPrepareRequest{Disk: getDiskID(1), WriteID: prepares[index].WriteID})
+					c.check(err)
+				}
+				c.waitUntilReady()
+				if count := readCount.Load(); (count < prepareCount) != areInFlight {
+					t.Errorf("expected fewer than %d reads only for writes in flight, actual %d", prepareCount, count)
+				}
+			})
+		})
+	}
 }
