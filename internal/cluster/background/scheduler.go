@@ -4,6 +4,7 @@ package background
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -44,8 +45,8 @@ const (
 	// In each interval the level is multiplied by one of these factors. It stays within minLevel and maxLevel.
 	decreaseFactor, increaseFactor = 0.5, 1.2
 	minLevel, maxLevel             = 0.05, 256.0
-	// maxUrgency multiplies the share of a repair in a set that can lose no further disk.
-	maxUrgency = 4
+	// maxUrgency multiplies the share of a repair in a set that can lose no further disk. Each lost disk contributes an equal factor.
+	maxUrgency = 16
 	// maxStepTime bounds what a step is charged. A longer one waits for a hung drive or an absent node, and costs clients nothing.
 	maxStepTime = 500 * time.Millisecond
 	// maxDebt bounds a pause. Hundreds of steps may have begun at a high level, and have waited for the same peer.
@@ -193,7 +194,7 @@ func (s *Scheduler) tryStart(work Work) (Step, time.Duration) {
 }
 
 func (w Work) computeCharge(stepTime time.Duration) float64 {
-	return stepTime.Seconds() / (1 + (maxUrgency-1)*min(max(w.LostRedundancy, 0), 1))
+	return stepTime.Seconds() / math.Pow(maxUrgency, min(max(w.LostRedundancy, 0), 1))
 }
 
 // Finish charges the time of the step to its class.
