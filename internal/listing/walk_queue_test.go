@@ -54,3 +54,24 @@ func TestSlowWalksOfOneKeyDoNotDelayOtherKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestWalkLimitLowersTheWalksOfAFloodOnly(t *testing.T) {
+	t.Parallel()
+	for walkLimit, expectedCount := range map[int]int{1: reservedWalksPerKey, 8: 8, 512: maxConcurrentWalks} {
+		synctest.Test(t, func(t *testing.T) {
+			service := &Service{walkSlots: semaphore.NewWeighted(maxConcurrentWalks)}
+			countAdmitted := func(accessKeyID string) (admittedCount int) {
+				for range 2 * maxConcurrentWalks {
+					reader := &pageReader{service: service, accessKeyID: accessKeyID, walkLimit: walkLimit}
+					if _, err := reader.admitWalk(t.Context()); err == nil {
+						admittedCount++
+					}
+				}
+				return admittedCount
+			}
+			if floodCount, otherCount := countAdmitted("flood"), countAdmitted("other"); floodCount != expectedCount || otherCount != reservedWalksPerKey {
+				t.Errorf("walkLimit=%d: expected %d and %d walks, actual %d and %d", walkLimit, expectedCount, reservedWalksPerKey, floodCount, otherCount)
+			}
+		})
+	}
+}

@@ -42,10 +42,19 @@ func (w *walkReserve) removeWalk(accessKeyID string, isReserved bool) {
 	}
 }
 
+// getWalkWeight returns the number of slots that a walk takes. The limit of listings counts a page only for as long as
+// a cached one computes, whereas a walk keeps the disks busy until it ends. So the slots enforce that limit for walks.
+func (r *pageReader) getWalkWeight() int64 {
+	if r.walkLimit == 0 {
+		return 1
+	}
+	return int64(max(maxConcurrentWalks/r.walkLimit, 1))
+}
+
 // admitWalk takes a free slot, or else a reserved one, or else waits as acquireWalkSlot does.
 func (r *pageReader) admitWalk(ctx context.Context) (release func(), err error) {
 	s := r.service
-	hasSlot := s.walkSlots.TryAcquire(1)
+	hasSlot := s.walkSlots.TryAcquire(r.getWalkWeight())
 	isReserved := s.walkReserve.addWalk(r.accessKeyID, !hasSlot)
 	if !hasSlot && !isReserved {
 		if err := r.acquireWalkSlot(ctx); err != nil {
@@ -55,7 +64,7 @@ func (r *pageReader) admitWalk(ctx context.Context) (release func(), err error) 
 	}
 	return func() {
 		if !isReserved {
-			s.walkSlots.Release(1)
+			s.walkSlots.Release(r.getWalkWeight())
 		}
 		s.walkReserve.removeWalk(r.accessKeyID, isReserved)
 	}, nil

@@ -123,6 +123,7 @@ func (h *Handler) listObjects(r *request) error {
 	if err != nil {
 		return err
 	}
+	query.WalkLimit = h.listings.GetLimit()
 	document := listxml.NewPage(variant.format)
 	defer document.Release()
 	document.LimitSize(r.responseBudget.admitSize)

@@ -28,6 +28,8 @@ type Request struct {
 	ForcesWalk bool
 	// AccessKeyID, which may be empty, selects the share of walk slots that the page uses.
 	AccessKeyID string
+	// WalkLimit, unless it is zero, asks for at most that many concurrent walks, because listings overload the nodes.
+	WalkLimit int
 	// ReportProgress, which may be nil, is called between the blocks of a page that is still empty.
 	ReportProgress func()
 }

@@ -126,6 +126,13 @@ func (a *Pool) GetFreeBytes() int64 {
 	return a.freeBytes
 }
 
+// GetLimit returns the argument of the last SetLimit.
+func (a *Pool) GetLimit() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.limit
+}
+
 // SetLimit bounds the active slots. limit must be positive.
 func (a *Pool) SetLimit(limit int) {
 	a.mutex.Lock()
