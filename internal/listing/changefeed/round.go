@@ -76,6 +76,7 @@ func (h *FeedServer) endRound(current *round, startTime time.Time) error {
 	defer h.mutex.Unlock()
 	h.rounds = slices.DeleteFunc(h.rounds, func(pending *round) bool { return pending == current })
 	// A load that makes the rounds time out is the one that most needs a suspension.
+	h.policy.lastRoundTime = time.Since(startTime)
 	h.updateSuspensionsLocked(time.Now())
 	switch {
 	case current.err == nil && startTime.After(h.quorumTime):

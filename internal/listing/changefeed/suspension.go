@@ -13,8 +13,8 @@ import (
 // omit its changes, and the blocks that overlap it are walked again (journal/decisions/listing/import-beside-wave.md).
 
 const (
-	// Above maxUnusedWriteRate writes a second in a group, a bucket without recent queries is suspended. Above
-	// maxWriteRate, so is the busiest prefix of any other.
+	// Above maxUnusedWriteRate writes a second in a group, a bucket without recent queries is suspended, as it is at any
+	// rate while the queries of others are slow. Above maxWriteRate, so is the busiest prefix of any bucket.
 	maxUnusedWriteRate = 4000
 	maxWriteRate       = 10_000
 	// A suspension ends the watches of its range. So a watched feed first accepts maxExcessWrites beyond
@@ -51,6 +51,8 @@ type suspensionPolicy struct {
 	// excessWrites is a leaky bucket that drains at maxWriteRate. It is constant until resumeTime, the end of the last suspension of a prefix.
 	excessWrites float64
 	resumeTime   time.Time
+	// lastRoundTime is the duration of the last round.
+	lastRoundTime time.Duration
 }
 
 func (p *suspensionPolicy) isWatched(now time.Time) bool {
@@ -82,7 +84,8 @@ func (p *suspensionPolicy) selectSuspension(now time.Time, setSize int) *suspens
 	if now.After(p.resumeTime) {
 		p.excessWrites = min(max(p.excessWrites+(writeRate-maxWriteRate)*elapsed.Seconds(), 0), maxExcessWrites)
 	}
-	if writeRate <= maxUnusedWriteRate {
+	// On slow nodes, far lower rates delay the barriers of the buckets in use.
+	if writeRate <= maxUnusedWriteRate && (p.lastRoundTime <= minFeedServerDelay || len(p.queryTimes) == 0) {
 		return nil
 	}
 	slices.Sort(samples)

@@ -104,6 +104,29 @@ func TestPipelineRateSuspendsNothing(t *testing.T) {
 	}
 }
 
+func TestSlowFeedSuspendsOnlyAnUnusedBucketBesideQueries(t *testing.T) {
+	const writeRate = maxUnusedWriteRate / 8
+	for name, test := range map[string]struct {
+		roundTime     time.Duration
+		queriedBucket record.BucketID
+		isSuspended   bool
+	}{
+		"slow rounds":          {2 * minFeedServerDelay, testBucket + 1, true},
+		"quick rounds":         {minFeedServerDelay, testBucket + 1, false},
+		"no queries":           {2 * minFeedServerDelay, 0, false},
+		"the bucket is in use": {2 * minFeedServerDelay, testBucket, false},
+	} {
+		policy := suspensionPolicy{windowStart: time.Now(), queryTimes: map[record.BucketID]time.Time{}, lastRoundTime: test.roundTime}
+		if test.queriedBucket != 0 {
+			policy.queryTimes[test.queriedBucket] = policy.windowStart
+		}
+		policy.sampleChanges(slices.Repeat([]diskapi.Change{{Key: newObjectKey("key")}}, writeRate))
+		if selected := policy.selectSuspension(policy.windowStart.Add(time.Second), 1); (selected != nil) != test.isSuspended {
+			t.Errorf("%s: expected isSuspended=%t, actual %+v", name, test.isSuspended, selected)
+		}
+	}
+}
+
 func TestWatchedFeedSuspendsASustainedImport(t *testing.T) {
 	policy := suspensionPolicy{windowStart: time.Now(), queryTimes: map[record.BucketID]time.Time{}}
 	endWindow := func(writeRate int) *suspension {
