@@ -115,7 +115,7 @@ func TestRebuildYieldsOnlyToClientsAndEnds(t *testing.T) {
 		rebuildCount := s.countRequests(diskapi.StorePayload.ID)
 		s.replaceDisk(1, nil)
 		s.waitUntil("the rebuild has begun", func() bool { return rebuildCount.Load() > 0 })
-		if time.Sleep(3 * time.Second); (rebuildCount.Load() < objectCount) != hasClients {
+		if time.Sleep(time.Second); (rebuildCount.Load() < objectCount) != hasClients {
 			s.test.Errorf("expected fewer than %d rebuilds only beside clients, actual %d", objectCount, rebuildCount.Load())
 		}
 		s.waitUntil("the disk is healed", s.getHealer(1).IsReady)
