@@ -89,7 +89,7 @@ type Scheduler struct {
 type queue struct {
 	// turn holds a token while a step waits for the debt. The other steps wait for the token, in order.
 	turn chan struct{}
-	// debt is the charged time, in seconds, that the share had not covered at updateTime. A step starts when it is zero.
+	// debt is the charged time, in seconds, that the share had not covered at updateTime. A step starts unless it is positive.
 	debt       float64
 	updateTime time.Time
 	// meanStepTime is charged when a step starts, so that concurrent steps cannot all start before the first has finished.
@@ -129,7 +129,7 @@ func (s *Scheduler) StartStep(ctx context.Context, work Work) (Step, error) {
 	if s == nil || ctx.Err() != nil {
 		return Step{}, ctx.Err()
 	}
-	turn := s.queues[work.Class].turn
+	turn, arrivalTime := s.queues[work.Class].turn, time.Now()
 	select {
 	case turn <- struct{}{}:
 		defer func() { <-turn }()
@@ -138,7 +138,7 @@ func (s *Scheduler) StartStep(ctx context.Context, work Work) (Step, error) {
 	}
 	for {
 		s.adjustLevel()
-		step, delay := s.tryStart(work)
+		step, delay := s.tryStart(work, arrivalTime)
 		if delay == 0 {
 			return step, nil
 		}
@@ -176,11 +176,11 @@ func (s *Scheduler) adjustLevel() {
 }
 
 // tryStart returns a step, or the positive time after which the debt of its class is paid.
-func (s *Scheduler) tryStart(work Work) (Step, time.Duration) {
+func (s *Scheduler) tryStart(work Work, arrivalTime time.Time) (Step, time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	q, now, share := &s.queues[work.Class], time.Now(), s.level*classes[work.Class].weight
-	q.debt, q.updateTime = max(q.debt-share*now.Sub(q.updateTime).Seconds(), 0), now
+	q.payDebt(share, arrivalTime, now)
 	if !s.hasClients {
 		q.debt = 0
 	}
@@ -191,6 +191,15 @@ func (s *Scheduler) tryStart(work Work) (Step, time.Duration) {
 	}
 	q.debt += work.computeCharge(q.meanStepTime)
 	return Step{scheduler: s, work: work, startTime: now, chargedTime: q.meanStepTime}, 0
+}
+
+// payDebt advances updateTime to now, for a step that has waited since arrivalTime. Only such a wait makes the debt negative:
+// on a saturated node, a pause of milliseconds ends tens of milliseconds late, which would otherwise cost most of the share.
+func (q *queue) payDebt(share float64, arrivalTime, now time.Time) {
+	idleTime := max(arrivalTime.Sub(q.updateTime), 0)
+	q.debt = max(q.debt-share*idleTime.Seconds(), min(q.debt, 0))
+	q.debt = max(q.debt-share*(now.Sub(q.updateTime)-idleTime).Seconds(), -share*maxStepTime.Seconds())
+	q.updateTime = now
 }
 
 func (w Work) computeCharge(stepTime time.Duration) float64 {

@@ -63,6 +63,18 @@ func TestShareFollowsTheLoadAndTheRedundancy(t *testing.T) {
 	}
 }
 
+// The sleep stands for a wait for a core, which delays the steps that are due.
+func TestLateStepsKeepTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewScheduler(func() Load {
+			time.Sleep(adjustInterval * 7 / 10)
+			return saturatedLoad
+		}, nil)
+		const expectedShare = 4 * minLevel
+		requireShare(t, countSteps(s, Work{Class: ClassMove}, 1, new(atomic.Int64)), 0.85*expectedShare, 1.05*expectedShare)
+	})
+}
+
 // The node has idle capacity for 4 steps.
 func TestWorkUsesTheIdleCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
