@@ -19,7 +19,7 @@ type VersionKind string
 
 // The kinds of VersionOperation.
 const (
-	// AddObject stores Version. Its ID is empty if the request failed.
+	// AddObject stores Version. Its ID is empty if the request failed, or if its response lacked the id.
 	AddObject VersionKind = "add-object"
 	// AddMarker is a delete without an id, and otherwise like AddObject.
 	AddMarker VersionKind = "add-marker"
@@ -89,6 +89,9 @@ func (c *checker) checkVersions() {
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		versions := versionChecker{report: c.report, lives: map[string]*versionLife{}}
 		for _, operation := range byKey[key] {
+			if operation.Kind == AddObject && operation.isAcknowledged() && operation.Version.ID == "" {
+				operation = versions.resolveVersionID(operation, byKey[key])
+			}
 			versions.addOperation(operation)
 		}
 		versions.checkWrites(key)
@@ -98,6 +101,25 @@ func (c *checker) checkVersions() {
 			}
 		}
 	}
+}
+
+// resolveVersionID returns a copy of write, whose response lacked the id, with the id under which a read has seen its value.
+// If no read has, no client can have removed the version, so each later listing is a violation. The copy then counts as failed.
+func (c *versionChecker) resolveVersionID(write *VersionOperation, operations []*VersionOperation) *VersionOperation {
+	resolved := *write
+	for _, read := range operations {
+		if index := slices.IndexFunc(read.Seen, func(seen Version) bool { return seen.Value == write.Version.Value }); index >= 0 {
+			resolved.Version = read.Seen[index]
+			return &resolved
+		}
+	}
+	for _, read := range operations {
+		if read.Kind == ListVersions && read.Succeeded() && read.Call > write.Return {
+			c.report.addViolation(I26, "%v lacks the version of %v, with %v", read, write, write.Version.Value)
+		}
+	}
+	resolved.Error = "the version id is unknown"
+	return &resolved
 }
 
 func (c *versionChecker) getLife(operation *VersionOperation, version Version) *versionLife {

@@ -13,13 +13,21 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/tools/history"
 )
 
-const versionIDHeader = "X-Amz-Version-Id"
+const (
+	versionIDHeader = "X-Amz-Version-Id"
+	// uploadETagSuffix ends the ETag of a multipart object with one part.
+	uploadETagSuffix = "-1"
+	// earlyHeaderDelay is the time after which a node sends the header of a completion's response, without the version id.
+	earlyHeaderDelay = 10 * time.Second
+)
 
 // Load is the state that the clients of one bucket share. It is safe for concurrent use.
 type Load struct {
@@ -98,7 +106,7 @@ func describeContent(content []byte) history.Value {
 // describeUpload returns the value of a multipart object whose only part is content.
 func describeUpload(content []byte) history.Value {
 	digest := md5.Sum(content)
-	return history.Value{ETag: describeContent(digest[:]).ETag + "-1", Size: int64(len(content))}
+	return history.Value{ETag: describeContent(digest[:]).ETag + uploadETagSuffix, Size: int64(len(content))}
 }
 
 // write sends a request that adds a version. An unversioned bucket reports no id, which stands for "null".
@@ -114,6 +122,9 @@ func (c *Client) write(kind history.VersionKind, key string, value history.Value
 	})
 	if operation.IsRejected = err == nil && header == nil; err == nil && header != nil {
 		if operation.Version.ID = header.Get(versionIDHeader); operation.Version.ID == "" {
+			if isCompletion := strings.HasSuffix(value.ETag, uploadETagSuffix); isCompletion && operation.Return-operation.Call >= earlyHeaderDelay {
+				return c.record(operation)
+			}
 			operation.Version.ID = history.NullVersion
 		}
 		c.mutex.Lock()
