@@ -193,7 +193,7 @@ func Write(fileSystem vfs.FS, path string, written Identity) error {
 		if err != nil {
 			return err
 		}
-		_, err = file.Write(content)
+		_, err = file.Write(slices.Clone(content)) // A vfs.File may change its argument.
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
 		}
