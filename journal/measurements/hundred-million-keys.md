@@ -23,6 +23,8 @@ The 100 million keys loaded in 20 minutes. They have about 100 bytes and no `/`.
 The pass reported 222,300 changed keys. The extrapolation assumes that the disks keep up at ten times this density; [density](../decisions/disks/density.md) measured 1.2 to 1.4 times the CPU for a cold page there.
 
 The writers ran for 190 s, and 98.7% of their writes were acknowledged. None failed in the first 80 s, which contain the `ls`. After that, about 2.5% got `SlowDown`, almost half of them from one node. The cause was not traced.
+One guess was the first purge, which begins after about a minute. A small rig did not support it: one set at 3+1 with 2.5 million keys took a set's share of that load, 420 writes a second, for 190 s.
+Every write was acknowledged, and the nodes used 11.2 CPU seconds in each 10 s before the first purge and 9.9 after it. That one node gave half of the refusals points to a server that lost its cores, which is not confirmed.
 
 ## The deletion
 
