@@ -4,7 +4,7 @@ package version
 import "runtime/debug"
 
 // Release is the version of this source tree. The packaging script and CHANGELOG.md use the same value.
-const Release = "0.3.2"
+const Release = "0.4.0"
 
 const revisionLength = 12
 

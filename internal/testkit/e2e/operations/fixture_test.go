@@ -38,6 +38,8 @@ type fixtureIndex struct {
 	ReadOnlyKey accesskey.Key
 	// PrefixKey may read and write under "a/", and may not delete. The fixture of 0.1.0 has none.
 	PrefixKey *accesskey.Key
+	// Version5 is nil before release 0.4.0.
+	Version5 *version5Index
 }
 
 // generateContent is compressible, which keeps the archive small. Published fixtures depend on it.
@@ -47,7 +49,7 @@ func generateContent(key string, size int) []byte {
 
 func populateFixture(t *testing.T, cluster *devcluster.Cluster, client *s3client.Client) fixtureIndex {
 	ctx := t.Context()
-	index := fixtureIndex{Objects: map[string]int{"empty": 0, "a/small": 100, "a/medium": 40 << 10, "b/large": 1<<20 + 1, "b/ü \x01/..": 7}}
+	index := fixtureIndex{Objects: map[string]int{"empty": 0, "a/small": 100, "a/medium": 40 << 10, "b/inline": largeInlineSize, "b/large": 1<<20 + 1, "b/ü \x01/..": 7}}
 	for _, key := range []string{"a/small", "deleted"} {
 		_, err := client.PutObject(ctx, testBucket, key, []byte("earlier version"))
 		requireNoError(t, err)
@@ -65,6 +67,7 @@ func populateFixture(t *testing.T, cluster *devcluster.Cluster, client *s3client
 	index.Objects["multipart"] = 1000
 	index.ReadOnlyKey = runForJSON[accesskey.Key](t, cluster.ClusterFilePath, "key", "add", "--read-only", testBucket)
 	index.PrefixKey = runForJSON[*accesskey.Key](t, cluster.ClusterFilePath, "key", "add", "--read-write", testBucket+"/a/", "--no-delete")
+	index.Version5 = populateVersionedBucket(t, cluster, client)
 
 	// A restart moves the writes above into the index's tables. Those below are only in the journal.
 	for nodeIndex := range cluster.Info.Nodes {
@@ -77,6 +80,7 @@ func populateFixture(t *testing.T, cluster *devcluster.Cluster, client *s3client
 		index.Objects[key] = size
 		putFixtureObject(t, client, key, size)
 	}
+	finishVersionedBucket(t, client, index.Version5)
 	// A copy onto itself stores a version counter with the rewrite bit.
 	_, err = client.Fetch(ctx, s3client.Request{Method: http.MethodPut, Bucket: testBucket, Key: "a/medium", Header: http.Header{
 		"X-Amz-Copy-Source": {testBucket + "/a/medium"}, "X-Amz-Metadata-Directive": {"REPLACE"}, "X-Amz-Meta-Origin": {"fixture"},
@@ -97,7 +101,12 @@ func TestWriteFixture(t *testing.T) {
 	if !*writesFixture {
 		t.Skip("scripts/write-fixture.sh runs this")
 	}
-	cluster, client := startSmallCluster(t)
+	cluster := devtest.StartCluster(t, devcluster.Options{DisksPerNode: 1, RackCount: fixtureRackCount})
+	// A restore gives the placement table a restore id and the access keys an epoch, and pauses expiry.
+	runShardwalk(t, "restore", "--assume-copies", "--confirm", "--cluster", cluster.ClusterFilePath)
+	waitForReadyNodes(t, cluster)
+	client := newRootClient(t, cluster.Info, 0)
+	requireNoError(t, client.CreateBucket(t.Context(), testBucket))
 	content, err := json.MarshalIndent(populateFixture(t, cluster, client), "", "  ")
 	requireNoError(t, err)
 	requireNoError(t, cluster.Stop())
@@ -146,10 +155,20 @@ func TestOpenFixtures(t *testing.T) {
 			if key := index.PrefixKey; key != nil {
 				assertPrefixKeyLimits(t, newClient(t, client.Endpoint(), key.ID, key.Secret))
 			}
+			rootClient := newRootClient(t, cluster.Info, 3)
+			if index.Version5 != nil {
+				assertVersionedBucket(t, rootClient, index.Version5)
+				assertRackMetric(t, cluster.Info.Nodes[3], 1)
+				assertContains(t, runShardwalk(t, "status", "--cluster", cluster.ClusterFilePath), "Lifecycle:")
+			}
 			// Without the first data shard, reads depend on the stored parity.
 			cluster.StopNode(0, syscall.SIGTERM)
 			assertFixtureContent(t, client, &index)
-			deleteAndUndelete(t, newClient(t, client.Endpoint(), cluster.Info.AccessKey, cluster.Info.SecretKey), &index)
+			if index.Version5 != nil {
+				assertVersionedBucket(t, rootClient, index.Version5)
+				assertVersion5Permissions(t, client.Endpoint(), index.Version5)
+			}
+			deleteAndUndelete(t, rootClient, &index)
 			assertFixtureContent(t, client, &index)
 		})
 	}

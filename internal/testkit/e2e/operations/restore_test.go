@@ -145,6 +145,9 @@ func TestBackupOfEachReleaseRestores(t *testing.T) {
 			clusterInfo, _ := startDev(t, directory, "--base-port", strconv.Itoa(reserveBasePort(t, 4)))
 			assertContains(t, runShardwalk(t, "restore", "--confirm", "--data-dir", directory), " 0 lost.", "The cluster is restored.")
 			assertFixtureContent(t, newRootClient(t, clusterInfo, 3), &index)
+			if index.Version5 != nil {
+				assertVersionedBucket(t, newRootClient(t, clusterInfo, 3), index.Version5)
+			}
 			assertKeyStatus(t, clusterInfo.Nodes[3].Endpoint, index.ReadOnlyKey, http.StatusForbidden)
 			rotated := runForJSON[accesskey.Key](t, filepath.Join(directory, config.ClusterFileName), "key", "rotate", index.ReadOnlyKey.ID)
 			assertKeyStatus(t, clusterInfo.Nodes[3].Endpoint, rotated, http.StatusOK)
