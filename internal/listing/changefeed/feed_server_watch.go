@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// maxWatchNames and maxWatchBytes bound the results of all groups for one watch.
 	maxWatchNames = 32_768
 	maxWatchBytes = 4 << 20
+	// A result that reaches presizedChangeCount gets the capacity for all that can follow. Growing it was over a quarter of a watch's cost.
+	presizedChangeCount = 16
 	// watchLifetime is how long after its last query a watch counts as open.
 	watchLifetime = 30 * time.Second
 	// maxBacklogPages bounds the replies in which a watched feed reads the backlog of a disk.
@@ -99,11 +102,15 @@ func (h *FeedServer) collectWatchLocked(query *Query, result *Result, remainingB
 		return true
 	}
 	queue := h.log.stableQueue
-	for _, mark := range queue[sort.Search(len(queue), func(index int) bool { return queue[index].clock > since }):] {
+	queue = queue[sort.Search(len(queue), func(index int) bool { return queue[index].clock > since }):]
+	for index, mark := range queue {
 		if changed := mark.entry; changed.stableClock == mark.clock && keys.Contains(changed.key) {
 			if !admitEntry(changed) {
 				result.Positions[0].Clock = mark.clock - 1
 				return nil
+			}
+			if len(result.Changes) == presizedChangeCount {
+				result.Changes = slices.Grow(result.Changes, min(len(queue)-index, remainingNames+1))
 			}
 			result.Changes = append(result.Changes, block.Change{Name: changed.key.Name(), Record: changed.record})
 		}
