@@ -57,6 +57,10 @@ Both builds ran at once, for 420 s, on a machine with a load average of about 20
 | before | 33 | 137,000 and 323,000, growing with the deletion | 3.9 s |
 | after | 42 | 28,000 and 78,000, as in the first minute | 1.6 s |
 
+One set at 12+4, with 500,000 keys, two such nodes and a purge interval of 15 s, was too small to separate the builds: its deletion took 33 s on 16 idle cores. In one run with 16 pages each, a page
+scanned 103,000 records in the median and at most 284,000 before, and 76,000 and 185,000 after. The slowest took 0.78 and 0.62 s. One walk there reads up to 49,000 records where digests differ.
+The run with 100 million keys was not repeated.
+
 ## Open
 
 - A disk without digests skips nothing. Directly after a restart of all nodes, one page with a token ended empty after 30 s.

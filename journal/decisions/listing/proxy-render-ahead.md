@@ -35,6 +35,18 @@ These add to the last kind of rendering ahead:
 | a kernel time slice of 0.1 ms | 234 | 0.99 |
 | `SCHED_BATCH` with a slice of 3 ms | 225 | 1.03 |
 
+A second series, of 28 passes each and without rendering ahead, did not confirm the gains. Its standard errors are 0.014 to 0.022.
+
+| variant | proxy CPU, us a page | pass over the unchanged proxy's |
+| --- | --- | --- |
+| unchanged: 4.58 s | 232 | |
+| the ceiling | 154 | 0.74 |
+| `GOMAXPROCS` 3 | 223 | 0.99 |
+| the same, and the page loop | 205 | 0.99 |
+| 190 MiB of the block cache already full, as late in a long pass | 231 | 0.99 |
+
+The proxied pass thus takes 1.27 and 1.34 times the ceiling's, and the target is missed.
+
 ## What it shows
 
 - **Wrong guess, again: that listers wait for the one that renders.** With cold blocks too, rendering ahead changed neither the pass nor the idle time, which was that of the ceiling.
