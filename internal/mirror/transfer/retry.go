@@ -54,8 +54,11 @@ func NewRetrier(concurrency int, timeout time.Duration) *Retrier {
 // Do calls operation until it succeeds or fails permanently. operation must end when ctx does, and must not call Do.
 func (r *Retrier) Do(ctx context.Context, operation func() error) error {
 	var firstFailedAt time.Time
+	var slotWaitTime time.Duration // since firstFailedAt
 	for attemptCount := 1; ; attemptCount++ {
+		waitStart := time.Now()
 		decreaseCount := r.acquireSlot()
+		slotWaitTime += time.Since(waitStart)
 		err := context.Cause(ctx)
 		if err == nil {
 			err = operation()
@@ -68,19 +71,24 @@ func (r *Retrier) Do(ctx context.Context, operation func() error) error {
 			return err
 		}
 		if attemptCount == 1 {
-			firstFailedAt = time.Now()
+			firstFailedAt, slotWaitTime = time.Now(), 0
 		}
 		delay := min(minRetryDelay<<min(attemptCount-1, maxTransientAttempts), maxRetryDelay)
 		delay -= rand.N(delay / 2)
-		// Only the first ambiguous refusal counts, so that a key that is always unavailable does not slow the others for good.
-		if isOverloaded || attemptCount == 1 && errors.Is(err, storage.ErrAmbiguousRefusal) {
+		// Only the first ambiguous refusals count, so that a key that is always unavailable does not slow the others for good.
+		if isOverloaded || attemptCount <= maxTransientAttempts && errors.Is(err, storage.ErrAmbiguousRefusal) {
 			// The slot stays taken, so that no other operation replaces the refused one at once.
 			r.decreaseLimit(decreaseCount)
 			timing.Sleep(ctx, delay)
 			delay = 0
 		}
 		succeededAt := r.releaseSlot(false)
-		if isUnavailable && attemptCount >= minUnavailableAttempts && time.Since(firstFailedAt) >= r.timeout {
+		failedTime := time.Since(firstFailedAt)
+		// Under a low limit, a few refusals and the waits for their slots would pass for an unavailable key.
+		if errors.Is(err, storage.ErrAmbiguousRefusal) && time.Since(succeededAt) < r.timeout {
+			failedTime -= slotWaitTime
+		}
+		if isUnavailable && attemptCount >= minUnavailableAttempts && failedTime >= r.timeout {
 			if time.Since(succeededAt) >= r.timeout && (isOverloaded || r.recordFailure()) {
 				return fmt.Errorf("%w: %w", ErrOutage, err)
 			} else if !isOverloaded {
