@@ -22,8 +22,10 @@
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
 | [scan-shared-streams](scan-shared-streams.md) | two consumers of one `scan` shared its rows |
 | [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
+| [sync-check-under-writes](sync-check-under-writes.md) | `sync --check` misjudged the keys that were written during it |
 | [sync-deferred-deletes](sync-deferred-deletes.md) | `sync --delete` kept most deleted objects of a busy bucket |
 | [sync-hidden-overlap](sync-hidden-overlap.md) | a bind mount or a second URL hid an overlap, and `sync --delete` removed the source |
+| [sync-older-version](sync-older-version.md) | `sync` kept the headers of a version that had become current again |
 | [sync-patterns](sync-patterns.md) | `sync --delete --exclude logs` deleted `logs/a/b` |
 | [sync-rewritten-keys](sync-rewritten-keys.md) | the key `/a` overwrote or deleted `a` on MinIO |
 | [sync-wrong-deletes](sync-wrong-deletes.md) | a name that could not be freed, a replaced directory and a percentage limit each caused a wrong delete |

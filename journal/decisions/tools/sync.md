@@ -67,6 +67,41 @@ The plan was to write a leaner HTTP transport for small objects. It was not need
 Against a scratch server that generates pages, with the peak resident size at 2 and 20 million keys: a first sync of equal sides 90 and 99 MiB, the next one 61 and 62, a dry run with every key missing 80 and 86, and a check with every key extra 95 and 85.
 Over the block API, 1 million keys took 220 to 250 MiB, like `diff`, and a full copy of them 160 MiB. A full copy of 20 million was not run.
 
+A check of 600,000 keys took about 510 MiB on 24 cores, the whole target. Three quarters of its allocations grew batches of entries: one pool served blocks of 1.5 MB and the cursor's batches of 256 KiB, and each core had two blocks in progress.
+These are three alternating runs on a busy machine. The first row shows the segments alone.
+
+| CPU seconds; peak MiB | before | segments of 64 KiB, and at most 8 decoders |
+| --- | --- | --- |
+| `sync --check`, 4 cores | 0.84 to 0.86; 222 to 229 | 0.54 to 0.64; 137 to 141 |
+| the same, 24 cores | 1.48 to 1.90; 497 to 518 | 0.85 to 0.97; 174 to 178 |
+| `ls` to Parquet, 4 cores, also with a smaller limit for row groups | 0.80 to 0.92; 244 to 259 | 0.60 to 0.73; 204 to 219 |
+
+The hexadecimal ETags were then a tenth of the profile, and now use the routine of the pages. That was not measured by itself.
+
+## Large objects
+
+The first runs lasted a second, and three routes reached 0.8 of the best peer's rate. With 4 GiB and the nodes' CPU time, each had its own cause. The cores waited for the host for 4 to 19% of these runs, so CPU seconds say more than wall times.
+
+| route | cause | change | client CPU, s | wall, s; best peer |
+| --- | --- | --- | --- | --- |
+| between clusters | The client hashed each part, and so did the destination. | The destination's MD5s must compose to the source's ETag, which covers both transfers. The client hashes until a store has shown that its ETags are MD5s. | 12.1, then 3.9 to 4.2 | 4.29 to 5.05; 5.39 to 6.31 |
+| to a directory | MD5, which the fast peers omit | Verify by the composite checksum, which boto3 stores by default. It also covers SSE-KMS. | 13.4, then 7.2 to 7.5; 11.4 without a checksum | 2.50 to 3.28; 1.80 to 3.13 |
+| the same | Nearly all 64 parts in progress were of one file, and the kernel writes to a file under one lock, on which the waiting threads spin. | A mutex for each file, and equal shares of the concurrency for the objects in progress. On a busy machine the mutex alone lowered the CPU time for 1 GiB from 1.9 to 2.0 s to 1.7 to 1.8. | see [below](#release-040) | |
+| within a cluster | The nodes are the limit. Copying the parts costs them 37 to 40 s, and the peers' copies 34 to 39 s. | None. | 0.4 | 3.97 to 4.97; 3.80 to 4.37 |
+
+A concurrency of 16 was faster on no route, in one run.
+
+## Overload
+
+The 503 of a HEAD has no body, so it was never taken for `SlowDown`. Against a store that admits 5 requests, 118 of 500 comparisons of headers failed.
+
+| option | result |
+| --- | --- |
+| Take every such 503 for `SlowDown` | Not built. One unreadable key would hold the concurrency at 2, and end the run as an outage. |
+| Only the first of each request lowers the limit | The test passed once, and then failed in 5 of 10 runs. Four refusals and the waits for their slots exceeded the timeout. |
+| The same, without counting those waits | It failed in 1 of 200 runs: the first wave of refusals halves the limit only once, and the requests that had succeeded kept the capacity. |
+| The first 15 lower it, and the waits do not count | Chosen. 600 of 600 runs passed. |
+
 ## What the tests found
 
 - MinIO's CopyObject drops `Expires`. On a store without the block API, a copy on the server now sends the headers itself.
@@ -116,6 +151,19 @@ On 100,000 objects, 153 jobs were exact, and the slowest took 28.78 s. 46 of the
 | large objects: at least the peers' rate | Met from a directory: 1.12. Missed within a cluster (0.81), between clusters (0.80) and to a directory (0.78). On the last two, the client uses twice the CPU time of the fastest peer. |
 | 512 MiB, flat from 2 to 20 million keys | Met at 2 million: at most 256 MiB. No larger bucket was measured on a cluster. |
 | 200 jobs, all exact | 153 in one run, before the [fix of watches](watch-failover.md). After it, on c853232, 200 in each of three runs on 100,000 objects: the slowest took 17.1, 9.1 and 10.2 s, and every write was acknowledged. |
+
+### Release 0.4.0
+
+The same machine type, with 46408de5. Peers were stopped after 60 s. A cell is wall seconds / CPU seconds / peak MiB.
+
+| 2 million objects | shardwalk | rclone | s5cmd | mc |
+| --- | --- | --- | --- | --- |
+| 0.1% within a cluster | 1.27/2.20/201, 1.32/2.34/209, 1.61/2.57/197 | stopped/120/2,939 | stopped/168/387 | stopped/74/48 |
+| 0.1% to a directory | 2.17/7.39/148 | 57.12/105.23/1,493 | stopped/159/4,280 | stopped/61/43 |
+| equal sides without state: within a cluster; to a directory | 1.71/2.69/204; 20.79/78.28/169 | | | |
+| 20,000 small objects to a directory, a full copy | 3.26/4.70/94 | 3.77/12.88/114 | 16.09/56.68/138 | 45.10/37.02/60 |
+
+The run reached its timeout of 11 minutes before the route from a directory.
 
 ## Not shown
 

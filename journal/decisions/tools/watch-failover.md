@@ -67,6 +67,16 @@ In the last pair, refusals fell from 317 to 13. But the 100 `ls` read again 96 t
 `TestWatchWaitsForItsSlowHolder` and `TestWatchIsNotLostWhileItsHolderDoesNotAnswer` fail with the hedged call. `TestPassThatLosesItsWatchIsReadAgain` and `TestRereadReportsOnlyTheSelectedKeysThatChanged` fail without the differences.
 `TestPassSucceedsButIsNotExactWithoutItsFeed` now loses its watch in every read, and requires exactly three reads.
 
+## The cost of 200 watches
+
+200 `ls` were held open on a small bucket, on 12 nodes in three groups, under 3,000 writes a second. Other work loaded the machine to 400, so no node got over half a core. All were exact, but only 30% of the writes were acknowledged; with one watch, all were.
+The feed servers' collection of results took 22% of the nodes' CPU time, their encoding 5%, the garbage collector 14%, and the gateways' part 4%.
+
+| change | result |
+| --- | --- |
+| Allocate a result once | Kept. Collecting 1,500 changes took 275 to 311 ns each, instead of 619 to 694. |
+| The client hedges a watch after 2.5 s instead of 0.5 s, since a hedge reaches the same feed servers | Dropped as unproven. Three clusters ran at once on that machine, with the old build, the first change, and both. They acknowledged 76%, 26% and 44% of 1,000 writes a second; the guess is that their shares of the cores decided. All 600 passes were exact. |
+
 ## Still open
 
 - The nodes encode each change once for each watch, and a client hedges its call after 500 ms, so 200 watches still saturate one group on a few cores. A reply then has over 10,000 changes, and the calls that end a watch can exceed their timeout. A repeated read adds to that load.
