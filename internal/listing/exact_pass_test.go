@@ -19,6 +19,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/inventory"
@@ -321,22 +322,54 @@ func TestExactPassHasAWriteThatPrecedesItsWatch(t *testing.T) {
 	})
 }
 
-// One disk misses the writes and another the polls, so no write of their set becomes stable by itself.
+// keepWritesUnstable makes one disk miss the writes and another the polls, so no write of their set becomes stable by itself.
+func (c *testCluster) keepWritesUnstable(missedWrites ...rpc.MethodID) {
+	nodes := c.getFeedNodes()
+	c.network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+		if message.To == nodes[2] && slices.Contains(missedWrites, message.Method) || message.To == nodes[3] && message.Method == diskapi.Changes.ID {
+			return rpctest.Drop
+		}
+		return rpctest.Deliver
+	})
+}
+
 func TestExactPassSettlesUnstableKeys(t *testing.T) {
 	runProxyTest(t, func(_ *testing.T, f *proxyFixture) {
-		nodes := f.cluster.getFeedNodes()
 		f.requirePassEnd(f.newFirstGroupSource(passHooks{afterFirstBlock: func() {
-			f.cluster.network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
-				if message.To == nodes[2] && message.Method == diskapi.Commit.ID || message.To == nodes[3] && message.Method == diskapi.Changes.ID {
-					return rpctest.Drop
-				}
-				return rpctest.Deliver
-			})
+			f.cluster.keepWritesUnstable(diskapi.Commit.ID)
 			for index := range 12 {
 				f.put(fmt.Sprint("a", index))
 				f.remove(fmt.Sprintf("d0/k%04d", 7*index))
 			}
 		}}), true)
+	})
+}
+
+// The call that opens the watch names the keys as unstable, and the next one settles them.
+func TestExactPassLacksUnstableKeysThatWereDeletedBeforeIt(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		readPrefix := func(prefix string) map[string]string {
+			source := f.newFirstGroupSource(passHooks{})
+			source.Prefix = prefix
+			etags, _, err := readFinalState(t, source)
+			if err != nil || !source.GetPassEnd().IsExact {
+				t.Fatalf("expected an exact pass of prefix %q, actual error %v", prefix, err)
+			}
+			return etags
+		}
+		// The passes of another prefix make the feed poll the disks, and settle none of the keys.
+		readPrefix("d6/")
+		f.cluster.keepWritesUnstable(diskapi.Commit.ID, diskapi.WriteBack.ID)
+		for index := range 12 {
+			f.put(fmt.Sprint("a", index))
+		}
+		readPrefix("d6/")
+		for index := range 12 {
+			f.remove(fmt.Sprint("a", index))
+		}
+		if etags := readPrefix("a"); len(etags) != 0 {
+			t.Errorf("expected no key, actual %v", etags)
+		}
 	})
 }
 

@@ -37,6 +37,8 @@ type Watch struct {
 	pass   *Pass
 	sink   ChangeSink
 	cursor blockapi.WatchCursor
+	// failoverCount counts the replies of standbys.
+	failoverCount int
 
 	cancel context.CancelFunc
 	// Closing isEnding asks for the final instant. err is set before isDone is closed.
@@ -134,16 +136,21 @@ func (w *Watch) readBacklog(ctx context.Context) error {
 // findFinalInstant reads the state of every name twice. The final instant lies between the two reads.
 func (w *Watch) findFinalInstant(ctx context.Context) error {
 	for {
+		hadUnstable := len(w.cursor.Unstable) > 0
 		if err := w.readBacklog(ctx); err != nil {
 			return err
 		}
-		if len(w.cursor.Unstable) > 0 {
+		if failoverCount := w.failoverCount; hadUnstable || len(w.cursor.Unstable) > 0 {
 			if err := w.settleUnstable(func() error { return w.readBacklog(ctx) }); err != nil {
 				return err
 			}
-			// The feed reports a name again after its quorum read, which would make it a final change.
+			// The feed reports a name again after its quorum read. As a final change it would come with its removed
+			// object, although that may have been deleted before the pass.
 			if err := w.readBacklog(ctx); err != nil {
 				return err
+			}
+			if w.failoverCount != failoverCount {
+				continue // The standby has its own unstable names.
 			}
 		}
 		if isFinal, err := w.readFinalChanges(ctx); isFinal || err != nil {
@@ -210,7 +217,9 @@ func (w *Watch) fetchReply(ctx context.Context, reportsRemoved bool) (reply *blo
 			return nil, fmt.Errorf("read the change feed: %w", err)
 		}
 		if len(reply.Cursor.SignedPosition) > 0 {
-			w.cursor = reply.Cursor
+			if w.cursor = reply.Cursor; reply.IsRepeated {
+				w.failoverCount++
+			}
 			return reply, nil
 		}
 	}

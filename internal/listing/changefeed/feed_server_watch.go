@@ -33,6 +33,22 @@ type lastObject struct {
 	clock uint64
 	// deletionClock is the first stableClock of a tombstone from clock on. It is zero until there is one.
 	deletionClock uint64
+	// tombstoneCounter is that of a tombstone which a quorum read had confirmed by tombstoneClock, while the entry stayed unstable.
+	tombstoneCounter, tombstoneClock uint64
+}
+
+// wasDeletedBy reports whether a quorum read had confirmed the deletion of the object by the clock since.
+func (o *lastObject) wasDeletedBy(since uint64) bool {
+	return o.record.Version.Counter < o.tombstoneCounter && o.tombstoneClock <= since
+}
+
+// noteUnsettledRead takes the result of a quorum read that has raced with a report, and so does not make its entry stable.
+func (l *changeLog) noteUnsettledRead(unstable *entry, confirmed *record.Record) {
+	last := &unstable.lastObject
+	if confirmed.Kind == record.KindTombstone && !last.wasDeletedBy(l.clock) {
+		l.clock++
+		last.tombstoneCounter, last.tombstoneClock = confirmed.Version.Counter, l.clock
+	}
 }
 
 // wasStableAfter reports whether the object was the last stable state of its key at some clock after since.
@@ -94,7 +110,7 @@ func (h *FeedServer) collectWatchLocked(query *Query, result *Result, remainingB
 		size := len(changed.key) + changeOverhead
 		// The previous result had no state of an unstable name, so the client may lack an object from before since.
 		hasHiddenObject := query.resolvesName(changed.key.Name()) && changed.lastObject.wasStableAfter(since) && (changed.stableClock == 0 || changed.record.Kind != record.KindObject)
-		if query.ReportsRemoved && (hasHiddenObject || h.log.mayHaveRemovedObject(changed, since)) {
+		if query.ReportsRemoved && !changed.lastObject.wasDeletedBy(since) && (hasHiddenObject || h.log.mayHaveRemovedObject(changed, since)) {
 			result.Removed = append(result.Removed, block.Change{Name: changed.key.Name(), Record: changed.lastObject.record})
 			size *= 2
 		}

@@ -68,6 +68,8 @@ func (h *FeedServer) readEntry(read *unstableRead) (*quorum.ReadResult, error) {
 	if read.log == h.log && read.entry.stableClock == 0 && read.entry.reportCount == read.reportCount && h.sets[read.entry.set].gapCount == read.gapCount {
 		read.entry.record = result.Record
 		h.log.markStable(read.entry)
+	} else if read.log == h.log {
+		h.log.noteUnsettledRead(read.entry, &result.Record)
 	}
 	return result, nil
 }

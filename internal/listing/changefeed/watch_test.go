@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
@@ -113,6 +114,45 @@ func TestWatchReportsTheRemovedObjectOfAnUnstableName(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A report arrives during the quorum read of the deleted key, so the read leaves its entry unstable.
+func TestWatchReportsNoRemovedObjectOnceAQuorumReadHasConfirmedItsDeletion(t *testing.T) {
+	runWithFeed(t, func(t *testing.T, feed *testFeed) {
+		key, opened := newObjectKey("key"), feed.requireWatch(Watch{}).Next
+		tombstone := record.Record{Kind: record.KindTombstone, Version: record.Version{Counter: 2}}
+		// The disk of rank 3 misses the polls, and that of rank 2 the writes.
+		isMissed := func(message rpctest.Envelope) bool {
+			return feed.matchRequests(diskapi.Changes.ID, 3)(message) || feed.matchRequests(diskapi.WriteBack.ID, 2)(message)
+		}
+		feed.setHolds(isMissed)
+		feed.commitRecord(key, record.Record{Kind: record.KindObject, Version: record.Version{Counter: 1}}, 0, 1, 3)
+		feed.requireWatch(opened)
+		feed.commitRecord(key, tombstone, 0, 3)
+		first := feed.requireWatch(opened)
+		feed.setHolds(isMissed, isReadReply)
+		settled := make(chan WatchResult, 1)
+		go func() {
+			result, _ := feed.client.Watch(t.Context(), Query{Bucket: testBucket, End: "\xff"}, first.Next) // An error leaves no change.
+			settled <- result
+		}()
+		time.Sleep(10 * time.Millisecond)
+		feed.commitRecord(key, tombstone, 1)
+		feed.requireWatch(opened)
+		feed.setHolds(isMissed)
+		second := <-settled
+		if len(second.Changes) != 1 || second.Changes[0].Record.Kind != record.KindTombstone {
+			t.Fatalf("expected the tombstone, actual %+v", second)
+		}
+		third := feed.requireWatch(second.Next)
+		// For the earlier cursor, the deletion may be later than the final instant.
+		for expectedCount, watch := range []Watch{third.Next, first.Next} {
+			final, err := feed.client.Watch(t.Context(), Query{Bucket: testBucket, End: "\xff", ReportsRemoved: true}, watch)
+			if err != nil || len(final.Removed) != expectedCount {
+				t.Errorf("expected %d removed objects, actual %+v (%v)", expectedCount, final.Removed, err)
+			}
+		}
+	})
 }
 
 func TestRemovedObjectNeedsReportsOfMoreThanParityDisks(t *testing.T) {

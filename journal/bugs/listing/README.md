@@ -19,4 +19,5 @@
 | [suspects-13](suspects-13.md) | one wrong clock refuses valid tokens, and accepts expired ones |
 | [T1](T1.md) | every wave of one series lacked 108,000 keys |
 | [version-listing-old-proxy](version-listing-old-proxy.md) | an older proxy listed no history |
+| [watch-deleted-object](watch-deleted-object.md) | an exact pass could have an object that was deleted before it |
 | [watch-hidden-object](watch-hidden-object.md) | an exact pass could lack an object whose deletion had begun |
