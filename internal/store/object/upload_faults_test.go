@@ -9,6 +9,7 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/store/bucket"
 )
 
 func TestCompletionDoesNotWaitForAnUnreachableHolderOfItsPart(t *testing.T) {
@@ -31,6 +32,29 @@ func TestCompletionDoesNotWaitForAnUnreachableHolderOfItsPart(t *testing.T) {
 // The commit reaches two disks, a PUT replaces it, and a repeat ends the upload before the other disks refuse the commit.
 func TestCompletionThatMayHaveCountedIsNotRefused(t *testing.T) {
 	t.Parallel()
+	checkReplacedCompletion(t, func(f *fixture, _ string) { f.Network.ReleaseHeld() })
+}
+
+// As above, but new lifecycle rules fence the bucket's generation after that refusal, so the completion starts over.
+func TestCompletionThatMayHaveCountedIsNotRefusedInTheNextGeneration(t *testing.T) {
+	t.Parallel()
+	checkReplacedCompletion(t, func(f *fixture, uploadID string) {
+		f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+			if envelope.Method == diskapi.Read.ID && !envelope.IsReply && bytes.Contains(envelope.Payload, []byte(uploadID)) {
+				return rpctest.Hold
+			}
+			return rpctest.Deliver
+		})
+		f.Network.ReleaseHeld()
+		time.Sleep(100 * time.Millisecond)
+		f.check(f.store.options.Buckets.SetSetting(f.Context(), testBucket, bucket.SettingLifecycle, "rules"))
+		f.Network.SetFilter(nil)
+		f.Network.ReleaseHeld()
+	})
+}
+
+// checkReplacedCompletion calls releaseCommits to deliver the first completion's held commits.
+func checkReplacedCompletion(t *testing.T, releaseCommits func(f *fixture, uploadID string)) {
 	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
 		uploadID := f.createUpload("key")
 		completion := f.putParts("key", uploadID, newData(1))
@@ -49,7 +73,7 @@ func TestCompletionThatMayHaveCountedIsNotRefused(t *testing.T) {
 		f.expectError(f.complete("key", uploadID, completion), ErrNoSuchUpload)
 		_, current := f.readStored()
 		f.check(f.store.client.ExcludeCounter(f.Context(), target.Set, target.Key, current, current.Version.Counter-1))
-		f.Network.ReleaseHeld()
+		releaseCommits(f, uploadID)
 		if err := <-results; errors.Is(err, ErrNoSuchUpload) {
 			f.Error("both completions were refused, although the upload has ended")
 		}

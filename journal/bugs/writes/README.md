@@ -44,6 +44,7 @@
 | [registers-1](registers-1.md) | two concurrent PUTs share a date that counts as unique |
 | [registers-2](registers-2.md) | after a lost SYN-ACK, a proxy's small write is refused as delayed |
 | [registers-3](registers-3.md) | a multipart copy onto itself got 503 when it met a purge |
+| [completion-next-generation](completion-next-generation.md) | a completion that may have counted got 404 beside a change of lifecycle rules |
 | [rejected-completions](rejected-completions.md) | a repeated completion got 412 from its own object, and a rejected one lost its upload |
 | [relays-1](relays-1.md) | real clients' dates looked like delays |
 | [relays-4](relays-4.md) | behind a load balancer, a known client's write with a short timeout replaces a later one |
