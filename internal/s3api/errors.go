@@ -71,7 +71,7 @@ var storeErrors = []struct {
 	{object.ErrBusy, http.StatusServiceUnavailable, "SlowDown", "All transfer buffers of this node are in use; reduce the number of concurrent transfers."},
 	{bucket.ErrConflict, http.StatusServiceUnavailable, "SlowDown", "Other requests keep changing this bucket; retry the request."},
 	{bucket.ErrTooManyLookups, http.StatusServiceUnavailable, "SlowDown", "Unsigned requests are asking this node for the CORS rules of too many buckets; retry the request."},
-	{diskapi.ErrBucketFenced, http.StatusServiceUnavailable, "ServiceUnavailable", "A recovery, or a concurrent change or deletion of the bucket, interrupted the request. Retry it; a write may or may not have been applied."},
+	{diskapi.ErrBucketFenced, http.StatusServiceUnavailable, "ServiceUnavailable", "A concurrent DeleteBucket, a change of versioning or lifecycle rules, or a recovery interrupted the request. Retry it; a write may or may not have been applied."},
 	{rpc.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown", "The storage nodes are overloaded; reduce the request rate."},
 	{quorum.ErrOvertaken, http.StatusServiceUnavailable, "SlowDown", "The request was delayed, and a newer write of the same name may exist. It was not applied; retry it if it still applies."},
 	{quorum.ErrSourceChanged, http.StatusServiceUnavailable, "SlowDown", "The object kept changing while it was copied onto itself; retry the request."},
