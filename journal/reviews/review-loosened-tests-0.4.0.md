@@ -55,6 +55,8 @@ Those schedules clean up every 200 ms and purge every second, and a retired disk
 
 A page in a split group could be bounded at about 25 s, by not extending the wait for a shared walk after that for a block. In an overload of a wide cluster, all gateways would then walk by themselves 10 s earlier (I23). That was not built, because it needs a measurement on many machines.
 
+No other test was found that catches its variant by chance. With `-mutation-runs`, the 48 variants of conditional writes, versions, expiry and this review were each caught in 12 of 12 runs, and 33 of the other 145 in 6 of 6. The rest were not repeated.
+
 ## Tests of moves depended on the host's free space
 
 The planner kept 5% of each file system free, so it refused to move a few megabytes on a large host disk that other files had nearly filled. Users of `shardwalk dev` had the same refusal.
