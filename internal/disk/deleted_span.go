@@ -8,41 +8,61 @@ import (
 	"shardwalk/internal/record"
 )
 
+// followingRanges is what the digests say about a request with FindsDeletedSpan, after the range that contains its start.
+type followingRanges struct {
+	// The keys are within the request's bounds. start is that of the request if the disk has no digests.
+	start, digestEnd, deletedEnd record.Key
+	// sum covers the tombstones before digestEnd.
+	sum   rangedigest.Sum
+	level rangedigest.Level
+	// view is the one that the digests belong to.
+	view *view
+}
+
 // findDeletedSpan answers a ScanRequest with FindsDeletedSpan. A disk without digests knows of no such span.
 //
 // The range that contains the request's start is read from the index, and the others from the digests. A purge merges
 // ranges, so that one can span a whole deleted prefix, and its digest then also covers the live records around it.
 func (d *Disk) findDeletedSpan(request *diskapi.ScanRequest) (diskapi.ScanResult, error) {
-	firstEnd, current := request.Start, d.view.Load()
-	var following rangedigest.Span
-	result := diskapi.ScanResult{Next: request.Start, DeletedEnd: request.Start}
-	followingEnd := request.End
-	d.withRanges(request, func(ranges *rangedigest.Table, query rangedigest.Query, spanView *view) {
-		firstEnd, result.DigestLevel, current = min(ranges.FindFirstEnd(query), request.End), int8(ranges.GetLevel()), spanView
-		if following.End = firstEnd; firstEnd < request.End {
-			query.Start = firstEnd
-			following, followingEnd = ranges.FindDeletedSpan(query, spanView.state.Floor), ranges.FindDeletedEnd(query)
+	return d.prependFirstRange(request, d.readFollowingRanges(request))
+}
+
+func (d *Disk) readFollowingRanges(request *diskapi.ScanRequest) followingRanges {
+	following := followingRanges{start: request.Start, digestEnd: request.End, deletedEnd: request.End, view: d.view.Load()}
+	d.withRanges(request, func(ranges *rangedigest.Table, query rangedigest.Query, current *view) {
+		following.start, following.level, following.view = min(ranges.FindFirstEnd(query), request.End), ranges.GetLevel(), current
+		if query.Start = following.start; query.Start < request.End {
+			span := ranges.FindDeletedSpan(query, current.state.Floor)
+			following.sum, following.digestEnd, following.deletedEnd = span.Sum, min(span.End, request.End), min(ranges.FindDeletedEnd(query), request.End)
 		}
 	})
-	result.State, result.Cursor = current.getState(request.Start), current.getCursor()
-	if err := d.containError(current.checkVoting()); err != nil || firstEnd == request.Start {
+	return following
+}
+
+// prependFirstRange reads the index before following.start. Batches may have been committed since following was read.
+func (d *Disk) prependFirstRange(request *diskapi.ScanRequest, following followingRanges) (diskapi.ScanResult, error) {
+	result := diskapi.ScanResult{
+		State: following.view.getState(request.Start), Cursor: following.view.getCursor(),
+		Next: request.Start, DeletedEnd: request.Start, DigestLevel: int8(following.level),
+	}
+	if err := d.containError(following.view.checkVoting()); err != nil || following.start == request.Start {
 		return result, err
 	}
-	err := d.readIndex(newRecordBounds(request.Start, firstEnd), func(index reader) error {
+	err := d.readIndex(newRecordBounds(request.Start, following.start), func(index reader) error {
 		// Both parts of the answer must come from the boot that it reports.
-		if !index.view.isVoting || !slices.Equal(index.view.state.KnownBoots, current.state.KnownBoots) {
+		if !index.view.isVoting || !slices.Equal(index.view.state.KnownBoots, following.view.state.KnownBoots) {
 			return nil
 		}
-		sum, end := d.sumTombstones(index, request.Start, firstEnd)
-		if result.Next, result.DeletedEnd = end, end; end == firstEnd {
-			sum, result.Next, result.DeletedEnd = sum.Add(following.Sum), min(following.End, request.End), min(followingEnd, request.End)
+		sum, end := d.sumTombstones(index, request.Start, following.start)
+		if result.Next, result.DeletedEnd = end, end; end == following.start {
+			sum, result.Next, result.DeletedEnd = sum.Add(following.sum), following.digestEnd, following.deletedEnd
 		}
 		result.State, result.RangeDigest = index.view.getState(request.Start), sum.Encode()
-		current = index.view
+		// Each part has the contested keys of its own view: a live record may since have replaced an excluded tombstone.
+		contestedKeys := append(d.getContestedKeys(index.view, request.Start, following.start), d.getContestedKeys(following.view, following.start, request.End)...)
+		result.ContestedKeys = contestedKeys[:min(len(contestedKeys), 1)]
 		return nil
 	})
-	contestedKeys := d.getContestedKeys(current, request.Start, request.End)
-	result.ContestedKeys = contestedKeys[:min(len(contestedKeys), 1)]
 	return result, err
 }
 

@@ -306,3 +306,31 @@ func TestDeletedSpanEndsBeforeEachKeyThatNeedsAMerge(t *testing.T) {
 	})
 	requireEnd("no digests", getKey(0), getKey(0))
 }
+
+// The object of a conditional write replaces a tombstone that its promise excludes, after the disk has read its digests.
+func TestDeletedSpanReportsAKeyThatWasContestedInItsDigests(t *testing.T) {
+	t.Parallel()
+	const keyCount, promisedCounter = 4000, 100
+	f, _ := startVotingFixture(t)
+	d := f.getDisk()
+	f.waitForDigests(d)
+	getKey := func(index int) record.Key { return newObjectKey(fmt.Sprintf("%04d", index)) }
+	storeRecord := func(b *batch, key record.Key, kind record.Kind, counter uint64) {
+		f.requireSuccess(b.replaceRecord(key, record.Record{Kind: kind, Version: record.Version{Counter: counter, WriteID: record.WriteID{byte(counter)}}}))
+	}
+	contestedKey := getKey(keyCount - 1)
+	f.mutate(func(b *batch) {
+		for index := range keyCount {
+			storeRecord(b, getKey(index), record.KindTombstone, 10)
+		}
+		storeRecord(b, record.GetPromiseKey(contestedKey), record.KindTombstone, promisedCounter)
+	})
+	request := &diskapi.ScanRequest{Start: getKey(0), End: getKey(keyCount), Limit: 1 << 20, FindsDeletedSpan: true}
+	following := d.readFollowingRanges(request)
+	requireEqual(t, "the digests cover the key", following.start <= contestedKey && contestedKey < following.deletedEnd, true)
+	f.mutate(func(b *batch) { storeRecord(b, contestedKey, record.KindValue, promisedCounter) })
+	result, err := d.prependFirstRange(request, following)
+	if f.requireSuccess(err); len(result.ContestedKeys) != 1 || result.ContestedKeys[0].Key != contestedKey {
+		t.Errorf("expected the contested key %v, actual %v with DeletedEnd=%v", contestedKey, result.ContestedKeys, result.DeletedEnd)
+	}
+}

@@ -1,7 +1,9 @@
 package walk_test
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -193,6 +195,85 @@ func TestWalksWriteBackAnUnstableTombstoneInADeletedPrefix(t *testing.T) {
 				walker.excludeFromScans(3)
 				walker.requireNames("", 120)
 				walker.requireStableTombstone(name)
+			})
+		})
+	}
+}
+
+// Every disk has a tombstone that the promise of a conditional write excludes. That write commits while the walk waits for it.
+func TestWalksDoNotSkipATombstoneThatAPromiseExcludes(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runWithWalker(t, func(t *testing.T, walker *testWalker) {
+		walker.deleteManyNames()
+		name, version := getDeletedName(deletedCount/2), record.Version{Counter: 100, WriteID: record.WriteID{1}}
+		key := record.NewKey(record.SpaceObject, testBucket, name)
+		commitOnAllDisks := func(key record.Key, kind record.Kind) {
+			for node := range layout.NodeIndex(setSize) {
+				request := &diskapi.CommitRequest{Disk: walker.getDiskID(name, node), Key: key, Record: record.Record{Kind: kind, Version: version}}
+				if _, err := diskapi.Commit.Call(t.Context(), walker.cluster.Client, node, request); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		commitOnAllDisks(record.GetPromiseKey(key), record.KindTombstone)
+		var commit sync.WaitGroup
+		defer commit.Wait()
+		commit.Go(func() {
+			time.Sleep(50 * time.Millisecond) // A reader waits for twice as long before its reproposal.
+			commitOnAllDisks(key, record.KindValue)
+		})
+		walker.requireNames("", 120, name)
+	})
+}
+
+var deletionSeedCount = flag.Uint64("deletion-seeds", 4, "number of disk states of TestWalksOfARandomDeletionKeepEveryAnswer")
+
+// The disks lag and purge at random. Each walk must return every confirmed object, and none that an earlier walk has omitted.
+func TestWalksOfARandomDeletionKeepEveryAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const nameCount, segmentSize, sparseNameCount = 3000, 500, 8
+	for seed := range *deletionSeedCount {
+		nodeCount := []int{4, 6}[seed%2]
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runWithSetSize(t, nodeCount, func(t *testing.T, walker *testWalker) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				selectNodes := func(count int) (nodes []layout.NodeIndex) {
+					for _, node := range random.Perm(nodeCount)[:count] {
+						nodes = append(nodes, layout.NodeIndex(node))
+					}
+					return nodes
+				}
+				step := 1 + random.IntN(3)
+				walker.commitTombstones(listDeletedNames(0, random.IntN(nameCount), step), selectNodes(nodeCount)...)
+				walker.raiseFloors(walker.version, selectNodes(random.IntN(nodeCount+1))...)
+				for start := 0; start < nameCount; start += segmentSize {
+					names, missedCount := listDeletedNames(start+1, start+segmentSize, step), random.IntN(2)
+					if missedCount > 0 {
+						walker.commitRecords(names, record.KindValue, selectNodes(nodeCount)...)
+					}
+					walker.commitTombstones(names, selectNodes(nodeCount-missedCount)...)
+				}
+				// An object of allowed that is not in required has an unconfirmed tombstone.
+				var required, allowed []string
+				for _, index := range random.Perm(nameCount)[:sparseNameCount] {
+					name := getDeletedName(index) + "x"
+					walker.commit(name, record.KindValue, selectNodes(3+random.IntN(nodeCount-2))...)
+					if allowed = append(allowed, name); random.IntN(3) == 0 {
+						required = append(required, name)
+					} else {
+						walker.commit(name, record.KindTombstone, selectNodes(1+random.IntN(2))...)
+					}
+				}
+				for _, excludedNode := range random.Perm(nodeCount + 1) { // The last node has no disk.
+					walker.excludeFromScans(layout.NodeIndex(excludedNode))
+					actual, _ := walker.listNames([]string{"", "/"}[random.IntN(2)], 120)
+					if slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(actual, name) }) ||
+						slices.ContainsFunc(actual, func(name string) bool { return !slices.Contains(allowed, name) }) {
+						t.Fatalf("excludedNode=%d: expected all of %q and at most %q, actual %q", excludedNode, required, allowed, actual)
+					}
+					allowed = actual
+				}
 			})
 		})
 	}

@@ -7,6 +7,7 @@
 | [C10](C10.md) | a page behind many tombstones could fail with every retry (the delay remains) |
 | [C19](C19.md) | long keys multiplied the memory of a change feed |
 | [core-4](core-4.md) | after a short stall, a wrong clock again refuses fresh tokens |
+| [deleted-span-views](deleted-span-views.md) | a walk could skip an object that a conditional write had just replaced |
 | [empty-pages-beyond-parity](empty-pages-beyond-parity.md) | a listing of a set beyond its parity returned empty pages |
 | [listing-1](listing-1.md) | a node that reached every disk answered all listings with 503 |
 | [listing-2](listing-2.md) | a pass is quadratic after the loss of the home set |
