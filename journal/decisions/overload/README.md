@@ -10,4 +10,5 @@
 | [transfer-and-memory-limits](transfer-and-memory-limits.md) | Slow transfers, a 503 after a TLS handshake, and the memory of nodes and proxies. |
 | [overload-admission](overload-admission.md) | Count a write until it ends, and refuse by the expected wait. |
 | [overload-listings](overload-listings.md) | Listings beside an overload of writes: relays, markers, barrier timeouts and the length of queues. |
+| [saturated-nodes](saturated-nodes.md) | Why a move did not end, walks beside another key, and the limit that one busy feed server sets. |
 | [repeat-budget](repeat-budget.md) | A budget for repeats that a failed peer does not use up. |

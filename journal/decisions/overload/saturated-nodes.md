@@ -1,0 +1,86 @@
+# Moves, walks and the feed on saturated nodes
+
+## Problem
+
+After [the changes to listings](overload-listings.md), a move beside 900 writes a second did not end, one key's walks took the pages of another, and pages beside an import or a burst stayed near 0.3.
+
+All figures are from 16 nodes with 2 disks each on 3 cores, with 48 listers and every page checked. No run had a violation. Each figure is one run.
+
+| rig | machine | capacity, PUTs a second |
+| --- | --- | --- |
+| idle | 32 AMD EPYC cores, six clusters at once, 2 cores for each client | 3,700 to 4,100 |
+| busy | 32 Xeon cores, 24 of them overloaded by other work; 1 core for the client | 1,000 to 3,100, changing within a run |
+
+## What pages wait for
+
+Beside an import, a page in mid-pass still takes 5 to 9 ms. A barrier takes 400 to 630 ms, of which a round of the feed is 125 to 360 ms, and two thirds of the barriers need a second call for unstable keys.
+
+Three processes are the bottleneck: the relay, the feed server and its standby. Each gets at most 8 to 9% of the cores from the kernel, and the others use 5 to 6%.
+A write waits for 12 of 16 disks and the limiter follows the median delay, so nothing slows down for those three. They fall seconds behind, become suspect, and their disks count as absent.
+
+On the feed server, the feed is about 45% of the CPU time, its disks 11% and its gateway 20%. When a barrier times out, blocks are walked again. The digests of lagging disks differ, so every disk sends its records: 2 to 7 million in 10 s, for a bucket of 30,000 to 60,000 keys.
+
+## A move
+
+8 nodes are added to a bucket of 60,000 keys.
+
+| cause | evidence | change | effect by itself |
+| --- | --- | --- | --- |
+| The scan had a fixed share of time, while writes added keys ahead of it. | The copy slowed from 1% a second to 1% in 4 s. | Each pass may scan, without yielding, as much as its changes have cost. | Idle rig, 900 writes a second: the switch came after 49 s instead of 186 s. |
+| After one late heartbeat, a disk attempted every prepare that its peers had listed, at a paced step and 16 reads each. Nearly all were writes in flight. | A disk was healing for 30 s and more, with up to 25,000 reads of payloads in 10 s. | It lists them again each second. | 5 attempts instead of 40 in a simulation. On the idle rig the switch came after 53 s against 49 s: no gain shown. |
+| A pause of 8 ms ends tens of milliseconds late on the busiest node, and the debt could not become negative. | By reading, after one node's verification had lasted 90 s longer than the others. | A late start is credited. | A share of 0.18 instead of 0.08 in a test, where 0.2 is due. That node is still the last: its steps take about 2.6 times as long. |
+| Without redundancy, the lowest share of a repair was 1.2 steps. | On a machine that other programs saturated, such a rebuild took 100 to over 180 s, and 20 to 38 s at the former fixed rate. | Each lost disk multiplies the share, up to 4.8. | Four times the steps in a test. Not timed. |
+| The reads and commits of expiry counted as those of clients. | It paced itself on a cluster without any. | The requests carry `IsBackground`. | `TestExpiryYieldsOnlyToClients`. Not timed. |
+
+Pages stall at the switch because the new sets have no feed, no range digests and no sync cursors. All blocks are walked with scans of every disk, beside 14 to 21 comparisons of all records where 6 are needed.
+Wrong guess: that the switch itself waits for healing disks. Letting it ignore them gained nothing (64 s), and was dropped.
+
+## Walks of another key
+
+The limit of listings counted a page for 1 ms, so a flood kept 16 walks running on each node. A walk now takes 16 divided by that limit of the slots.
+16 listers of one key ran beside 320 of another with `--force-walk`, on the busy rig:
+
+| | pages a second, alone | beside the flood | their p99, ms | the flood's pages a second |
+| --- | --- | --- | --- | --- |
+| before | 1,523 | 116 and 188 | 1,144 and 1,006 | 705 |
+| now | 1,838 | 862 and 1,024 | 123 and 113 | 465 |
+
+The models of [V1](../../bugs/overload/V1.md) still fail: their listings are slow without a walk, and a gateway cannot tell them from pages that wait for a barrier. C1, stress-6 and stress-7 are unchanged.
+
+## An import or a burst
+
+The feed suspended an unused bucket only above 4,000 writes a second, which slow nodes never reach. It now also does so while a round takes longer than the hedge delay of a barrier, and another bucket is in use.
+On the busy rig, in six imports each, pages had 706 to 914 a second against 152 to 679, and the import 570 to 1,838 against 736 to 1,574.
+
+These lost. The unchanged code had 0.15 to 0.25 beside an import, and 0.05 and 0.18 during a burst.
+
+| option | idle rig | why not |
+| --- | --- | --- |
+| a lowest limit of 8 | import 0.34; a move kept 0.6 and was the only one of six to reach its clean-up in 200 s | The steady writer lost up to 59% of its writes. |
+| 2 or 4 slots for a flow with a standing queue | import 0.11 to 0.43; burst 0.15 | Once the steady writer has a queue, it is limited too. The import was refused up to 2,900 times. |
+| slots in proportion to the admitted fraction of a flow | burst 0.06, 0.06, 0.13 | The 5,400 refusals a second remain, and take a quarter of the cores by the earlier estimate of 150 µs each. |
+| two relays | import 0.16, 0.17 | no gain |
+| pings every 250 ms instead of 50; they are about 30% of the socket writes | import 0.24, 0.27 | within the noise |
+| discarding unstable entries from before a gap, instead of reading them | import 0.15 to 0.25, against 0.11 and 0.39 | One run had swept 13,000 entries, but most sweep about 1,000, of which few are that old. |
+| no hedge of a barrier to a third node, which covers nothing | busy rig, churn: 875 pages a second against 852 | no gain |
+
+## Results
+
+The figures on 3 cores are from the idle rig, with 30,000 keys and 900 writes a second. They are those of `shardwalk bench scenario`, whose waves start cold, so they are not comparable with those of the earlier entries.
+
+| case | target | 3 cores |
+| --- | --- | --- |
+| pages during a burst of 1.3 and 3 times the capacity | 0.5 | 0.16 to 0.29 |
+| pages 5 to 10 s after it | 0.9 | 0.58, 0.85, 1.02, 1.10 |
+| pages beside an import into another bucket; into the listed one | 0.8 | 0.29, 0.34; 0.11, 0.16 |
+| pages of a proxy that forwards too many writes | 0.8 | 0.31, 0.90 |
+| pages while 4 nodes catch up | 0.7 | 0.28; it ended after 15 s |
+| pages during a rebuild | 0.7 | 0.83; it ended after 34 s |
+
+
+## What stands in the way
+
+- **The baseline saturates the 3 cores,** and writes take over half of them. Pages at 0.8 would leave an import about 5% of the capacity, at which its requests time out in the queue.
+- **One node serves the whole feed of a group, beside its ordinary work.** Dividing the feed by key range would remove that bottleneck. That is a new protocol.
+- **The end of a handoff needs one round of reports in which every disk is healthy.** That guards the deletion of the parent, so it was not relaxed. While clients are refused and nodes lag by seconds, such a round can take minutes to occur.
+- **Churn.** Wrong guess: that purges cause its dips. A run without any dipped too. The feed server's costs grow with its log: garbage collection from 3 to 10% of its time, and new entries from 5 to 8%.
