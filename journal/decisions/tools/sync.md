@@ -163,7 +163,20 @@ The same machine type, with 46408de5. Peers were stopped after 60 s. A cell is w
 | equal sides without state: within a cluster; to a directory | 1.71/2.69/204; 20.79/78.28/169 | | | |
 | 20,000 small objects to a directory, a full copy | 3.26/4.70/94 | 3.77/12.88/114 | 16.09/56.68/138 | 45.10/37.02/60 |
 
-The run reached its timeout of 11 minutes before the route from a directory.
+The run reached its timeout of 11 minutes before the route from a directory. A later one, with a9033131, waited for the host for under 0.1% of its time. Its cells are wall seconds / CPU seconds.
+
+| full copy | shardwalk | rclone | s5cmd | mc |
+| --- | --- | --- | --- | --- |
+| 4 GiB between clusters | 3.33/3.03, 3.16/3.14, 3.52/3.66 | 4.27/12.99, 4.74/14.16, 4.82/14.40 | | 4.43/8.27, 4.60/8.57, 5.04/9.14 |
+| from a directory | 2.89/6.72, 2.75/6.78, 3.10/6.99 | 5.78/20.78, 5.77/20.82, 5.71/20.29 | | 3.44/6.60, 3.67/7.05, 3.62/7.05 |
+| within a cluster | 3.28/0.30, 3.21/0.29, 3.13/0.28 | 2.99/0.10, 3.30/0.10, 3.04/0.11 | 2.77/0.06, 2.89/0.06, 3.29/0.09 | |
+| to a directory | 1.40/3.71, 1.37/3.83, 1.46/3.89 | 1.73/3.47, 1.64/3.27, 1.66/3.45 | 1.39/4.32, 1.25/4.02, 1.30/3.91 | |
+| the same without checksums | 2.24/8.45, 2.80/9.79, 2.54/8.92 | 1.82/3.70, 1.79/3.76, 1.73/3.65 | | |
+| 20,000 small objects within a cluster | 3.25/3.58 | 7.16/23.92 | 12.70/45.01 | 10.61/14.41 |
+| the same to a directory | 1.49/3.26 | 3.55/12.29 | 13.15/47.02 | 12.28/19.92 |
+
+The mutex and the equal shares took a download from 1.8 times rclone's CPU time to 1.1 times. The target for large objects is met between clusters (1.38) and from a directory (1.25).
+It is missed within a cluster (0.90), where the ranges overlap and the nodes use 7% more CPU time, and to a directory (0.93; 0.70 of rclone by MD5). An object that `sync` has uploaded in parts has no checksum, so its download takes that slower path.
 
 ## Not shown
 
