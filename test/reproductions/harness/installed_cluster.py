@@ -206,6 +206,7 @@ class Cluster:
         target, headers = self.sign_request(index, method, path, query, headers, key)
         try:
             with contextlib.closing(http.client.HTTPConnection(self.get_name(index), self.port, timeout=timeout_seconds)) as connection:
+                connection.connect()
                 with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                     connection.request(method, target, body or None, headers)
                 response = connection.getresponse()
