@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -209,7 +208,7 @@ func (h *Handler) serve(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := h.admitRequest(r, r.http.ContentLength); err != nil {
+	if err := h.admitRequest(r, r.getBodySize()); err != nil {
 		return err
 	}
 	if err := h.beginProxiedWrite(r); err != nil {
@@ -247,9 +246,9 @@ func (h *Handler) admitRequest(r *request, byteCount int64) error {
 		// Its own pass may fill the queue of the listings, and the feed keeps a change only for seconds.
 	case r.operation.isListing():
 		pool = h.listings
-	case r.http.ContentLength > object.MaxSmallBodySize:
+	case r.getBodySize() > object.MaxSmallBodySize:
 		pool = h.mediumWrites
-	case r.http.ContentLength > 0 || !r.operation.isRead():
+	case r.http.ContentLength != 0 || !r.operation.isRead():
 		pool = h.smallWrites
 	}
 	if len(r.slots) > 0 && (pool != h.streams || r.slots[0].GetPool() == pool) {
@@ -321,11 +320,7 @@ func (h *Handler) recordClientClock(r *request) {
 	program, _, _ := strings.Cut(r.http.UserAgent(), " ")
 	clientName := r.identity.AccessKeyID + " " + program + " " + strings.Join(r.http.Header["X-Forwarded-For"], ",")
 	latestSigningTime := h.clientClocks.RecordRequest(clientName, signingTime, time.Now())
-	size := r.http.ContentLength
-	if decodedSize, err := strconv.ParseInt(r.http.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64); err == nil {
-		size = decodedSize // Over TLS, boto3 sends no Content-Length.
-	}
-	if size >= 0 && size <= object.MaxInlineSize && r.getUploadID() == "" {
+	if size := r.getBodySize(); size >= 0 && size <= object.MaxInlineSize && r.getUploadID() == "" {
 		r.ctx = liveness.WithLatestSigningTime(r.ctx, latestSigningTime)
 	}
 }

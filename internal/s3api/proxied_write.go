@@ -84,7 +84,7 @@ func (h *Handler) exchangeSlot(r *request, held *admission.Slot, byteCount int64
 
 // estimatePreparedBytes returns the memory that the write holds while it waits for its ticket.
 func (r *request) estimatePreparedBytes() int64 {
-	switch size := r.http.ContentLength; {
+	switch size := r.getBodySize(); {
 	case size < 0 || r.http.Header[copySourceHeader] != nil:
 		return minTicketBytes + inlineBodyFactor*object.MaxInlineSize
 	case size > object.MaxInlineSize:
@@ -122,5 +122,5 @@ func (h *Handler) beginProxiedWrite(r *request) error {
 	r.releaseSlots()
 	r.isReadmitted = true
 	defer func() { r.isReadmitted = false }()
-	return h.admitRequest(r, r.http.ContentLength)
+	return h.admitRequest(r, r.getBodySize())
 }

@@ -23,6 +23,8 @@ import (
 // minCountedDelay is the wait for admission beyond which a status reports an overload.
 const minCountedDelay = 50 * time.Millisecond
 
+const decodedLengthHeader = "X-Amz-Decoded-Content-Length"
+
 // request is the state of one S3 request. An operation returns an error or writes a
 // response: headers into header, then writeStatus and stream, or writeBody, or writeXML.
 type request struct {
@@ -86,6 +88,17 @@ func (r *request) parseTarget(hosts *addressing.Resolver) error {
 	r.bucket, r.key = target.Bucket, target.Key
 	r.query, err = sigv4.ParseQuery(r.http.URL.RawQuery)
 	return err
+}
+
+// getBodySize returns the size of the body without its framing, or -1 if that is unknown. Over TLS, boto3 and the AWS CLI
+// send no Content-Length. The reader of the body enforces decodedLengthHeader.
+func (r *request) getBodySize() int64 {
+	if values := r.http.Header[decodedLengthHeader]; values != nil && r.http.ContentLength != 0 {
+		if size, err := strconv.ParseUint(values[0], 10, 63); err == nil {
+			return int64(size)
+		}
+	}
+	return r.http.ContentLength
 }
 
 // acquireSlot admits the request with byteCount of the pool's memory. The slot is held until releaseSlots.

@@ -8,12 +8,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3api/admission"
 	"shardwalk/internal/store/object"
 )
@@ -126,6 +129,52 @@ func TestUploadThatIsRefusedAfterItsBodyGetsSlowDown(t *testing.T) {
 		var document errorDocument
 		if err := xml.Unmarshal(recorder.Body.Bytes(), &document); err != nil || document.Code != "SlowDown" || document.Resource != "/bucket/key" || document.RequestID == "" {
 			t.Errorf("status %d, body %s, error %v", recorder.Code, recorder.Body, err)
+		}
+	})
+}
+
+// Over TLS, boto3 and the AWS CLI send every upload with Transfer-Encoding: chunked, and its size in X-Amz-Decoded-Content-Length.
+func TestUploadWithoutContentLengthIsAdmittedByItsDecodedSize(t *testing.T) {
+	for decodedLength, expectedPool := range map[string]string{
+		"0": "small_writes", strconv.Itoa(object.MaxSmallBodySize): "small_writes", strconv.Itoa(object.MaxInlineSize): "medium_writes",
+		strconv.Itoa(object.MaxInlineSize + 1): "large_transfers", "": "large_transfers", "-5": "large_transfers",
+	} {
+		handler := newTestHandler(512, func(r *request) error {
+			if pool := r.slots[0].GetPool(); pool.Name != expectedPool || (r.stream.limitedSlot != nil) != pool.RefusesEarly {
+				t.Errorf("decodedLength=%q: expected pool %s, actual %s with limitedSlot %p", decodedLength, expectedPool, pool.Name, r.stream.limitedSlot)
+			}
+			return r.writeBody(http.StatusOK, nil)
+		})
+		upload, recorder := httptest.NewRequest(http.MethodPut, "/bucket/key", delayReader(0)), httptest.NewRecorder()
+		upload.Header.Set(decodedLengthHeader, decodedLength)
+		if handler.ServeHTTP(recorder, signRequest(t, upload, "writer")); recorder.Code != http.StatusOK {
+			t.Errorf("decodedLength=%q: expected status 200, actual %d %s", decodedLength, recorder.Code, recorder.Body)
+		}
+	}
+}
+
+// The refusal ends the read of the trailer, after the last byte of the content.
+func TestChunkedUploadThatIsRefusedAfterItsBodyGetsSlowDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newTestHandler(512, func(r *request) error {
+			body, err := r.openContent(nil)
+			if err == nil {
+				_, err = io.Copy(io.Discard, body.Reader)
+			}
+			return cmp.Or(err, errors.New("the body was read to its end"))
+		})
+		pool := handler.smallWrites
+		pool.ActiveTime = time.Hour
+		pool.SetLimit(1)
+		time.AfterFunc(time.Millisecond, func() { _, _ = pool.Acquire(t.Context(), admission.Flow{}, time.Time{}, 0, false) })
+		framedBody := io.MultiReader(delayReader(time.Second), strings.NewReader("4\r\nbody\r\n0\r\n\r\n"))
+		upload, recorder := httptest.NewRequest(http.MethodPut, "/bucket/key", framedBody), httptest.NewRecorder()
+		upload.Header.Set(decodedLengthHeader, "4")
+		if err := sigv4.NewSigner("writer", testSecret, "us-east-1").Sign(upload, "STREAMING-UNSIGNED-PAYLOAD-TRAILER", time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		if handler.ServeHTTP(recorder, upload); !strings.Contains(recorder.Body.String(), "<Code>SlowDown</Code>") {
+			t.Errorf("expected SlowDown, actual status %d, body %s", recorder.Code, recorder.Body)
 		}
 	})
 }
