@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/space"
 )
 
 // reservedFraction of the space that the cluster can use on a file system stays free for new objects.
@@ -170,8 +171,10 @@ func (b *balancer) measureCopies(plan *Plan) error {
 
 // getSpareBytes returns how much a plan may add. The files of other programs do not count toward the reserve, or a
 // cluster that shares a large and nearly full file system with them could move nothing, however small it is.
+// A copy cannot use the reserve of the disks either.
 func (s *fileSystem) getSpareBytes() float64 {
-	return max(s.availableBytes-reservedFraction*min(s.availableBytes+s.storedBytes, s.totalBytes), 0)
+	reserve := max(reservedFraction*min(s.availableBytes+s.storedBytes, s.totalBytes), float64(space.ComputeReserve(uint64(s.totalBytes))))
+	return max(s.availableBytes-reserve, 0)
 }
 
 // countDisks returns the number of disks of sets on each node.

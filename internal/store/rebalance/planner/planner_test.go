@@ -250,3 +250,14 @@ func TestRepeatedRemovalsKeepTheLimitOnDisks(t *testing.T) {
 		}
 	}
 }
+
+// A copy cannot use the 4 GiB that each disk keeps free, so the move would never end.
+func TestPlanLeavesTheReserveOfTheDisksFree(t *testing.T) {
+	for availableBytes, expected := range map[uint64]error{4<<30 + 1<<20: errNoSpace, 5 << 30: nil} {
+		c := newTestCluster(t, 4, 1, 4, 0.0001)
+		c.foreignBytes = terabyte - availableBytes
+		if plan, err := c.addNodes(1, 1, terabyte); !errors.Is(err, expected) || err == nil && plan.MovedBytes == 0 {
+			t.Errorf("availableBytes=%d: expected error %v, actual plan %+v, error %v", availableBytes, expected, plan, err)
+		}
+	}
+}
