@@ -222,3 +222,34 @@ func expectSwitchBesideImport(t *testing.T, initialRoundCount, roundCount int, f
 		}
 	})
 }
+
+// The writes earn the scan a few KiB of credit, and its second page has an object with chunkCount chunks on each disk.
+func TestSmallWritesDoNotExemptALargeObjectFromThePacingOfAMove(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const smallObjectCount, chunkCount, targetNode = 300, 6, 5
+	runMoveScript(t, newPacedScenario(), func(s *moveScript) {
+		for number := range smallObjectCount {
+			s.strict.putContent(fmt.Sprintf("~%03d", number), s.newContentOfSize(10))
+		}
+		s.strict.putContent("~large", s.newContentOfSize(chunkCount*3<<20))
+		s.strict.putObject(scriptKey)
+		ctx, cancel := context.WithCancel(context.Background())
+		defer time.Sleep(time.Second)
+		defer cancel()
+		defer s.startReaders(scriptKey)()
+		s.startOtherCopies(ctx, targetNode)
+		time.Sleep(2 * time.Second)
+		s.addQueueDelay()
+		time.Sleep(5 * time.Second)
+		var readCount atomic.Int32
+		s.setRules(matchRequests(rpctest.Deliver, diskapi.ExportSegment.ID, func(e rpctest.Envelope) bool { return e.From == targetNode && readCount.Add(1) > 0 }))
+		s.startFullMove()
+		for deadline := time.Now().Add(2 * time.Minute); readCount.Load() == 0 && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+			s.strict.putContent("~000", s.newContentOfSize(10))
+		}
+		if time.Sleep(3 * time.Second); readCount.Load() == 0 || readCount.Load() >= chunkCount {
+			s.test.Errorf("expected 1 to %d reads of chunks, actual %d", chunkCount-1, readCount.Load())
+		}
+	})
+}
