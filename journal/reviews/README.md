@@ -38,3 +38,4 @@
 | [review-changed-tests](review-changed-tests.md) | Review of the tests that changed after e9d423d |
 | [review-loosened-tests-0.4.0](review-loosened-tests-0.4.0.md) | Review of the loosened and unreliable tests, three rare 503s, and hidden markers. |
 | [review-final-listing-and-sync-0.4.0](review-final-listing-and-sync-0.4.0.md) | Review of the last changes to listings, disks and sync, and of their tests. |
+| [release-checks-0.4.0](release-checks-0.4.0.md) | Scripts, `verify` scenarios and long simulation for 0.4.0. |
