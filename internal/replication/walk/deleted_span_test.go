@@ -226,9 +226,10 @@ func TestWalksDoNotSkipATombstoneThatAPromiseExcludes(t *testing.T) {
 	})
 }
 
-var deletionSeedCount = flag.Uint64("deletion-seeds", 4, "number of disk states of TestWalksOfARandomDeletionKeepEveryAnswer")
+var deletionSeedCount = flag.Uint64("deletion-seeds", 16, "number of disk states of TestWalksOfARandomDeletionKeepEveryAnswer")
 
 // The disks lag and purge at random. Each walk must return every confirmed object, and none that an earlier walk has omitted.
+// It may omit an object only once the tombstone is stable.
 func TestWalksOfARandomDeletionKeepEveryAnswer(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -258,11 +259,12 @@ func TestWalksOfARandomDeletionKeepEveryAnswer(t *testing.T) {
 				var required, allowed []string
 				for _, index := range random.Perm(nameCount)[:sparseNameCount] {
 					name := getDeletedName(index) + "x"
-					walker.commit(name, record.KindValue, selectNodes(3+random.IntN(nodeCount-2))...)
+					holders := selectNodes(3)
+					walker.commit(name, record.KindValue, holders...)
 					if allowed = append(allowed, name); random.IntN(3) == 0 {
 						required = append(required, name)
 					} else {
-						walker.commit(name, record.KindTombstone, selectNodes(1+random.IntN(2))...)
+						walker.commit(name, record.KindTombstone, holders[:1+min(random.IntN(4), 1)]...)
 					}
 				}
 				for _, excludedNode := range random.Perm(nodeCount + 1) { // The last node has no disk.
@@ -271,6 +273,11 @@ func TestWalksOfARandomDeletionKeepEveryAnswer(t *testing.T) {
 					if slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(actual, name) }) ||
 						slices.ContainsFunc(actual, func(name string) bool { return !slices.Contains(allowed, name) }) {
 						t.Fatalf("excludedNode=%d: expected all of %q and at most %q, actual %q", excludedNode, required, allowed, actual)
+					}
+					for _, name := range allowed {
+						if !slices.Contains(actual, name) {
+							walker.requireStableTombstone(name)
+						}
 					}
 					allowed = actual
 				}
