@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/zeebo/xxh3"
+
 	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/state"
@@ -15,6 +17,7 @@ import (
 // source's listed entry then tell what the destination's listing had, so most of them need no request (journal/decisions/tools/sync.md).
 
 // maxLookUpCount bounds the keys for which a run that only compares asks a bucket. The others are judged by the listings.
+// Keys with unknownObject have a limit of their own, because without a lookup they count as different.
 const maxLookUpCount = 1000
 
 // unknownObject stands for an entry of the destination that the plan does not reveal.
@@ -58,7 +61,7 @@ func (p *planner) inferDestination(end storage.ListingEnd, key, name []byte) (*s
 	case listed != nil:
 		p.plan.unchangedCount--
 		return &storage.Object{Size: listed.Size, ETag: string(listed.ETag), ModifiedMillis: listed.ModifiedMillis}, nil
-	case p.plan.extraCount > 0: // Without --delete, an extra has no task.
+	case p.plan.extraNames.contains(xxh3.Hash(name)): // Without --delete, an extra has no task.
 		return &unknownObject, nil
 	}
 	return nil, nil
@@ -86,7 +89,7 @@ func (p *planner) addChangeTask(name []byte, change *inventory.KeyChange, expect
 // lookUpDestination decides on a name that changed in the source during the listing.
 func (r *run) lookUpDestination(ctx context.Context, next task) (task, error) {
 	name, isDeleted := next.object.Name, next.action == actionLookUpDeleted
-	info, isLookedUp := storage.Info{Object: next.other}, r.admitLookUp()
+	info, isLookedUp := storage.Info{Object: next.other}, r.admitLookUp(next.other)
 	var err error
 	if isLookedUp {
 		info, err = transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.destination.Stat(ctx, name) })
@@ -111,9 +114,13 @@ func (r *run) lookUpDestination(ctx context.Context, next task) (task, error) {
 	return task{action, next.object, info.Object}, nil
 }
 
-func (r *run) admitLookUp() bool {
+func (r *run) admitLookUp(expected storage.Object) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.lookUpCount++
-	return r.options.Mode == Write || r.equality.comparesHeaders || r.destination.IsDirectory() || r.lookUpCount <= maxLookUpCount
+	count := &r.lookUpCount
+	if expected.Size == unknownObject.Size {
+		count = &r.unknownLookUpCount
+	}
+	*count++
+	return r.options.Mode == Write || r.equality.comparesHeaders || r.destination.IsDirectory() || *count <= maxLookUpCount
 }

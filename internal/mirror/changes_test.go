@@ -109,3 +109,20 @@ func TestKeyThatReturnsDuringAListingIsComparedWithTheKeptObject(t *testing.T) {
 		f.expectEvents(Replaced, "different")
 	})
 }
+
+// The other written keys precede the returning one, and exceed the limit of lookups.
+func TestKeptObjectIsLookedUpAfterManyWrittenKeys(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runInDirection(t, betweenStores, func(f *fixture) {
+		rewritten, created := generateObjects("a", maxLookUpCount+10), generateObjects("b", maxLookUpCount+10)
+		final := contents{"kept": "1"}
+		maps.Copy(final, rewritten)
+		f.source.write(rewritten)
+		f.destination.write(final)
+		maps.Copy(final, created)
+		f.options.Mode = Check
+		f.syncWithLateWrites(final, rewritten)
+		f.expectEvents(Replaced)
+		f.expectEvents(Added, slices.Collect(maps.Keys(created))...)
+	})
+}

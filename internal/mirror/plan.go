@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/sorted"
@@ -22,6 +24,8 @@ type plan struct {
 	// sourceCount also counts excluded objects, but no directories. destinationCount is what could be deleted at most.
 	sourceCount, destinationCount int64
 	unchangedCount, extraCount    int64
+	// extraNames has the hash of each name that extraCount counts.
+	extraNames numberSet
 }
 
 // ancestor is a name of the source that matters to the names under it.
@@ -186,6 +190,7 @@ func (p *planner) visitExtra(name []byte, destination *inventory.Entry) error {
 func (p *planner) addExtra(name []byte, destination *inventory.Entry) error {
 	if !p.options.Deletes {
 		p.plan.extraCount++
+		p.plan.extraNames.add(xxh3.Hash(name))
 		return nil
 	}
 	return p.addTask(name, actionDelete, destination)

@@ -38,7 +38,8 @@ type run struct {
 	mutex        sync.Mutex
 	summary      Summary
 	noSpaceCount int
-	lookUpCount  int
+	// unknownLookUpCount counts the written keys with unknownObject, and lookUpCount the others.
+	lookUpCount, unknownLookUpCount int
 	// extras are the objects that the current listing of the source lacks.
 	extras   *sorted.Table
 	vanished vanishedObjects
