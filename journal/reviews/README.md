@@ -39,3 +39,4 @@
 | [review-loosened-tests-0.4.0](review-loosened-tests-0.4.0.md) | Review of the loosened and unreliable tests, three rare 503s, and hidden markers. |
 | [review-final-listing-and-sync-0.4.0](review-final-listing-and-sync-0.4.0.md) | Review of the last changes to listings, disks and sync, and of their tests. |
 | [release-checks-0.4.0](release-checks-0.4.0.md) | Scripts, `verify` scenarios and long simulation for 0.4.0. |
+| [promises-0.4.0](promises-0.4.0.md) | The promises of 0.4.0, checked in the histories of real clusters under faults. |
