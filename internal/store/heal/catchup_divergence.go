@@ -106,6 +106,16 @@ func (c *catchUp) hasDivergedFromQuorum(statuses *replies[diskapi.Status]) bool 
 	}).Count() >= c.client.layout.Quorum()
 }
 
+// isOwnDiskExcluded is isExcluded for c.own, which is as old as the attempt. A survivor has joined its recovery by the
+// time that another disk finishes it, although c.own may not show that.
+func (c *catchUp) isOwnDiskExcluded(statuses *replies[diskapi.Status]) bool {
+	own := *c.own
+	if c.recovery != nil && c.recovery.Survivors.Has(c.id.Index) {
+		own.JoinedRecovery = max(own.JoinedRecovery, c.recovery.Version)
+	}
+	return isExcluded(&own, statuses)
+}
+
 // excludeDivergent removes from the candidates the disks that statuses prove to have missed a recovery or a restore.
 func (c *catchUp) excludeDivergent(ctx context.Context, statuses *replies[diskapi.Status]) error {
 	var excluded, unrestored layout.DiskMask
@@ -114,7 +124,7 @@ func (c *catchUp) excludeDivergent(ctx context.Context, statuses *replies[diskap
 		excluded |= selectExcluded(statuses)
 	}
 	switch {
-	case excluded.Has(c.id.Index) || isExcluded(c.own, statuses):
+	case excluded.Has(c.id.Index) || c.isOwnDiskExcluded(statuses):
 		// Until the set works without this disk, the operator may still go back to all the old ones.
 		if c.recovery == nil && (statuses.selectDisks(isVoting)&^excluded).Count() < c.required {
 			return errExcluded

@@ -177,3 +177,24 @@ func TestSecondRecoveryTakesNoBucketRecordFromAnExcludedDisk(t *testing.T) {
 		c.check(err)
 	})
 }
+
+func TestSurvivorIsNotExcludedByTheRecoveryThatAPeerFinishesFirst(t *testing.T) {
+	const version = 7
+	for name, test := range map[string]struct {
+		recovery         *diskapi.RecoverRequest
+		finishedRecovery uint64
+		expected         bool
+	}{
+		"survivor":                        {&diskapi.RecoverRequest{Version: version, Survivors: newMask(0).With(1)}, version, false},
+		"survivor of an earlier recovery": {&diskapi.RecoverRequest{Version: version, Survivors: newMask(0).With(1)}, version + 1, true},
+		"no survivor":                     {&diskapi.RecoverRequest{Version: version, Survivors: newMask(1)}, version, true},
+		"no request":                      {nil, version, true},
+	} {
+		attempt := &catchUp{own: &diskapi.Status{Integrity: diskapi.IntegrityIntact}, recovery: test.recovery}
+		statuses := &replies[diskapi.Status]{disks: newMask(1)}
+		statuses.byDisk[1] = &diskapi.Status{State: diskapi.State{WasComplete: true}, FinishedRecovery: test.finishedRecovery}
+		if actual := attempt.isOwnDiskExcluded(statuses); actual != test.expected {
+			t.Errorf("%s: isExcluded=%t, expected %t", name, actual, test.expected)
+		}
+	}
+}

@@ -60,3 +60,4 @@
 | [tables-8](tables-8.md) | a dead old machine blocks `recover` during a handoff |
 | [upgrade-with-full-state-volume](upgrade-with-full-state-volume.md) | an upgrade with a full state volume served rolled-back drives |
 | [W7](W7.md) | `recover` cannot list every lost object if at most `P` disks survive (open) |
+| [survivor-excluded](survivor-excluded.md) | a survivor took itself for excluded by its own recovery |
