@@ -73,7 +73,7 @@ func (s *moveScript) sendRequestsAcrossSwitch(step rpc.MethodID, isSplit bool) {
 	s.setRules(holdStep, holdReleases)
 	time.Sleep(50 * time.Millisecond)
 	s.setRules(holdReleases)
-	time.Sleep(time.Second)
+	time.Sleep(4 * time.Second) // An upload resends a refused block for 3 s, which must not be what lets it pass.
 	s.setRules()
 	requests.Wait()
 	s.waitUntilMoved()
