@@ -26,7 +26,7 @@ An eighth, short run with the first cluster supplied the history for the planted
 | G4 for exact passes | `diff` [reported a key](../bugs/listing/watch-deleted-object.md) whose deletion had been acknowledged before it began. | Fixed. A workload aimed at it had 40 wrong rows in 205 passes of `ls` and their comparisons before the fix, and none in 210 after it. |
 | A write with an unknown outcome gets 503. | A first completion [got 404](../bugs/writes/completion-next-generation.md) beside changes of lifecycle rules. | Fixed. |
 | A delayed write commits if no later one began. | Three got 503 `SlowDown` during partitions, with no other write of their keys. A test shows one cause: a write that starts over under a new generation takes its own late prepare for another write. One of the three, a copy onto itself through a proxy, had no change of rules, and its cause is not confirmed. | Open: `TestKnownBugDelayedWriteIsOvertakenByItsOwnAttempt`. Nothing is written, and the client retries. |
-| 99% of writes succeed within parity. | With cut links, 33 of 2,882 writes to a versioned bucket got 503, nearly all on 8 contended keys. With rule changes five times a second, up to 3% did. | Open. The manual now names the 503 during a change of a bucket. |
+| 99% of writes succeed within parity. | With cut links, 33 of 2,882 writes to a versioned bucket got 503, nearly all on 8 contended keys. In a run with faults and several rule changes a second, up to 3% of the writes to an unversioned bucket failed; their causes were not separated. | Open. The manual now names the 503 during a change of a bucket. |
 
 The checker counts the last two kinds, and no longer fails a run for them.
 
