@@ -29,6 +29,8 @@ type rangeDigests struct {
 	seed rangedigest.Seed
 	// built delivers the ranges as of the disk's start. It is nil once it has.
 	built chan *rangedigest.Table
+	// buildEnded is closed when the build has delivered the ranges or has failed.
+	buildEnded chan struct{}
 	// updates are those of the current batch, and during the build of all batches.
 	updates []rangedigest.Update
 

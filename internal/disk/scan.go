@@ -9,8 +9,9 @@ import (
 	"shardwalk/internal/record"
 )
 
-// In a walk, each disk widens the request to whole ranges (range_digests.go) where it can. One disk reads those, and
-// sends the requested records with the digest of all that it read. The others send the digest that they maintain.
+// In a walk or a comparison of all records, each disk widens the request to whole ranges (range_digests.go) where it
+// can. One disk reads those, and sends the requested records with the digest of all that it read. The others send the
+// digest that they maintain.
 // Equal digests mean equal records, wherever either disk cut its ranges, so the run is then the answer of both.
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // withRanges calls read with the disk's digests and the view that they belong to, unless they cannot answer request.
 func (d *Disk) withRanges(request *diskapi.ScanRequest, read func(*rangedigest.Table, rangedigest.Query, *view)) {
-	if request.AllowsNonVoting || request.Start < objectsStart || request.Start >= request.End || request.End > objectsEnd {
+	if request.Start < objectsStart || request.Start >= request.End || request.End > objectsEnd {
 		return
 	}
 	d.digests.mutex.Lock()
@@ -53,7 +54,7 @@ func (d *Disk) findSpan(request *diskapi.ScanRequest, result *diskapi.ScanResult
 // readRangeDigest answers a scan from memory, without blocking, and reports whether it could.
 func (d *Disk) readRangeDigest(request *diskapi.ScanRequest) (result diskapi.ScanResult, isAnswered bool) {
 	span, current := d.findSpan(request, &result)
-	if current == nil || !current.isVoting || d.containError(nil) != nil {
+	if current == nil || !current.isVoting && !request.AllowsNonVoting || d.containError(nil) != nil {
 		return diskapi.ScanResult{}, false
 	}
 	// The digests have no unsynced change.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/background"
+	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/keyspace"
 	"shardwalk/internal/disk/rangedigest"
 	"shardwalk/internal/record"
@@ -44,10 +46,12 @@ func (d *Disk) startRecordScan(b *batch) error {
 		return err
 	}
 	built := make(chan *rangedigest.Table, 1)
+	d.digests.buildEnded = make(chan struct{})
 	d.digests.seed, d.digests.built = rangedigest.Seed(d.options.Layout.HashName(0, "range digests")), built
 	b.filters.building = d.newKeyFilter(b.liveRecords + b.tombstones)
 	filter, builder := b.filters.building, d.newRangeBuilder()
 	d.users.Go(func() {
+		defer close(d.digests.buildEnded)
 		pacer := d.newScanPacer()
 		defer pacer.Finish()
 		for valid := iterator.First(); valid && pacer.admitRecord(); valid = iterator.Next() {
@@ -66,4 +70,20 @@ func (d *Disk) startRecordScan(b *batch) error {
 		d.queue.signal()
 	})
 	return nil
+}
+
+// WaitForRangeDigests returns once the scan of the disk's current start has ended, with or without success.
+func (h *Host) WaitForRangeDigests(ctx context.Context, id layout.DiskID) error {
+	d, err := h.GetDisk(id)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-d.digests.buildEnded:
+		return nil
+	case <-d.guard.Context().Done():
+		return diskapi.ErrOffline
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -35,7 +35,15 @@ func (c *catchUp) copyAllRecords(ctx context.Context) error {
 	for index := range c.sources.All() {
 		initialHighest = max(initialHighest, c.registered.byDisk[index].State.Highest)
 	}
-	err := c.newReader().scanFrom(ctx, "", func(scanned *page) error {
+	reader := c.newReader()
+	if c.own.State.WasComplete {
+		// After a restart of the whole set, each disk would otherwise be scanned by all others while it computes its digests.
+		if err := c.disks.WaitForRangeDigests(ctx, c.id); err != nil {
+			return err
+		}
+		reader.reference = newMask(c.id.Index)
+	}
+	err := reader.scanFrom(ctx, "", func(scanned *page) error {
 		// A page that clients have written since the registration is free, so that the scan overtakes any writer.
 		if err := c.copyPage(ctx, scanned); err != nil || scanned.end == keyspaceEnd || !scanned.hasRecordUpTo(initialHighest) {
 			return err

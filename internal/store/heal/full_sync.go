@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/background"
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 )
@@ -34,6 +35,8 @@ type fullSync struct {
 // syncHistory is what a session leaves for its successors. The zero value is valid.
 type syncHistory struct {
 	scheduler *background.Scheduler
+	// localIndex is the coordinator's own disk.
+	localIndex layout.DiskIndex
 	// earliestStart is when the first full sync may begin.
 	earliestStart time.Time
 	// isLogBroken is set if the last session could not read a change log.
@@ -42,7 +45,7 @@ type syncHistory struct {
 }
 
 func (d *diskSupervisor) newSyncHistory() syncHistory {
-	history := syncHistory{scheduler: d.service.options.Background}
+	history := syncHistory{scheduler: d.service.options.Background, localIndex: d.id.Index}
 	if history.scheduler != nil && d.client.getRank(d.id.Index) > 0 {
 		history.earliestStart = time.Now().Add(standbySyncDelay)
 	}
@@ -84,11 +87,13 @@ func (h *syncHistory) resumeFullSync(current *membership, heads []diskapi.Cursor
 }
 
 // compareAllRecords finishes progress.
-func (t *tail) compareAllRecords(ctx context.Context, progress *fullSync, pacer *background.Pacer) error {
+func (t *tail) compareAllRecords(ctx context.Context, progress *fullSync, history *syncHistory) error {
+	pacer, reader := history.newPacer(), t.newReader()
+	reader.reference = t.members & newMask(history.localIndex)
 	defer pacer.Finish()
 	deadline := progress.startTime.Add(maxFullSyncPacing)
 	pacer.YieldUntil(ctx, deadline)
-	return t.newReader().scanFrom(ctx, progress.nextKey, func(scanned *page) error {
+	return reader.scanFrom(ctx, progress.nextKey, func(scanned *page) error {
 		if err := t.repairPage(ctx, scanned); err != nil {
 			return err
 		}

@@ -25,6 +25,10 @@ type page struct {
 	end record.Key
 }
 
+func (p *page) addResult(index layout.DiskIndex, result *diskapi.ScanResult) {
+	p.disks, p.byDisk[index], p.end = p.disks.With(index), result, min(p.end, result.Next)
+}
+
 // forEachKey calls visit with the answers for each key that any disk has. The arguments are valid during the call.
 func (p *page) forEachKey(visit func(key []byte, answers []record.Answer)) error {
 	var merger record.Merger
@@ -58,6 +62,10 @@ type pageReader struct {
 	essential layout.DiskMask
 	// check rejects an answer by the disk's state and the id of its start.
 	check func(index layout.DiskIndex, state *diskapi.State, bootID uint64) error
+	// reference is empty, or one of disks, which is then essential. A scan reads the object records from that disk,
+	// and from the others only where their range digests differ. digestLevel is the highest level that any has reported.
+	reference   layout.DiskMask
+	digestLevel int8
 }
 
 // newPinnedReader returns a reader that needs all of disks, in the starts that statuses show.
@@ -85,33 +93,55 @@ func (r *pageReader) scanFrom(ctx context.Context, start record.Key, visit func(
 // scanRange visits the keys in [start, end), in ascending pages.
 func (r *pageReader) scanRange(ctx context.Context, start, end record.Key, visit func(*page) error) error {
 	for start < end {
-		scans, err := setCall[diskapi.ScanRequest, diskapi.ScanReply]{
-			operation: "scan", method: diskapi.Scan, disks: r.disks, required: r.required, essential: r.essential,
-			build: func(id layout.DiskID) *diskapi.ScanRequest {
-				return &diskapi.ScanRequest{Disks: []layout.DiskID{id}, Start: start, End: end, Limit: pageSize, AllowsNonVoting: true}
-			},
-			check: func(index layout.DiskIndex, reply *diskapi.ScanReply) error {
-				if len(reply.Results) != 1 {
-					return fmt.Errorf("scan reply has resultCount=%d, expected 1", len(reply.Results))
-				}
-				return r.checkResult(index, &reply.Results[0])
-			},
-		}.run(ctx, r.client)
+		scanned, err := r.readPage(ctx, start, end)
 		if err != nil {
 			return err
 		}
-		scanned := &page{end: end}
-		r.disks, scanned.disks = scans.disks, scans.disks
-		for index := range scans.disks.All() {
-			scanned.byDisk[index] = &scans.byDisk[index].Results[0]
-			scanned.end = min(scanned.end, scanned.byDisk[index].Next)
-		}
+		r.disks = scanned.disks
 		if err := visit(scanned); err != nil {
 			return err
 		}
 		start = scanned.end
 	}
 	return nil
+}
+
+// readPage returns the first page of [start, end).
+func (r *pageReader) readPage(ctx context.Context, start, end record.Key) (*page, error) {
+	if r.reference != 0 && start != "" && start.Space() == record.SpaceObject {
+		return r.readPageByDigests(ctx, start, min(end, objectsEnd))
+	}
+	return r.scanDisks(ctx, r.disks, r.required, diskapi.ScanRequest{Start: start, End: end})
+}
+
+// scanDisks sends template to disks, and returns the answers of at least required of them. With
+// template.ComparesDigests, it asks all but the reference for a digest.
+func (r *pageReader) scanDisks(ctx context.Context, disks layout.DiskMask, required int, template diskapi.ScanRequest) (*page, error) {
+	scans, err := setCall[diskapi.ScanRequest, diskapi.ScanReply]{
+		operation: "scan", method: diskapi.Scan, disks: disks, required: required, essential: r.essential | r.reference,
+		build: func(id layout.DiskID) *diskapi.ScanRequest {
+			request := template
+			request.Disks, request.Limit, request.AllowsNonVoting = []layout.DiskID{id}, pageSize, true
+			if request.ComparesDigests && !r.reference.Has(id.Index) {
+				request.SendsDigest = []bool{true}
+			}
+			return &request
+		},
+		check: func(index layout.DiskIndex, reply *diskapi.ScanReply) error {
+			if len(reply.Results) != 1 {
+				return fmt.Errorf("scan reply has resultCount=%d, expected 1", len(reply.Results))
+			}
+			return r.checkResult(index, &reply.Results[0])
+		},
+	}.run(ctx, r.client)
+	if err != nil {
+		return nil, err
+	}
+	scanned := &page{end: template.End}
+	for index := range scans.disks.All() {
+		scanned.addResult(index, &scans.byDisk[index].Results[0])
+	}
+	return scanned, nil
 }
 
 // keySet is a set of keys.

@@ -73,7 +73,7 @@ func openTail(ctx context.Context, current *membership, counters *metrics, histo
 			counters.fullSyncs.Inc()
 		}
 		opened.synced, opened.hasUnstoredProgress = progress.heads, true
-		err = opened.compareAllRecords(ctx, progress, history.newPacer())
+		err = opened.compareAllRecords(ctx, progress, history)
 	}
 	opened.read = slices.Clone(opened.synced)
 	return opened, err
