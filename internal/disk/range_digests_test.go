@@ -38,7 +38,7 @@ func (f *hostFixture) requireExactDigest(d *Disk, request diskapi.ScanRequest) {
 	requireEqual(f, "digest", maintained.Digest, widened.RangeDigest)
 	requireEqual(f, "Next", maintained.Next, widened.Next)
 	requireEqual(f, "Next is after Start", widened.Next > request.Start, true)
-	plain, err := d.scan(&diskapi.ScanRequest{Start: request.Start, End: widened.Next, Limit: math.MaxInt}, nil)
+	plain, err := d.scan(&diskapi.ScanRequest{Start: request.Start, End: widened.Next, Limit: math.MaxInt, AllowsNonVoting: request.AllowsNonVoting}, nil)
 	f.requireSuccess(err)
 	requireEqual(f, "run", string(widened.Run), string(plain.Run))
 }

@@ -149,3 +149,22 @@ func TestDigestsBeyondTheirMemoryGetLargerRanges(t *testing.T) {
 		}
 	})
 }
+
+func TestNonVotingDiskSendsItsRunUntilItHasDigests(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startSlowScanFixture(t)
+		request := newFullScan()
+		request.Limit, request.ComparesDigests, request.SendsDigest, request.AllowsNonVoting = 100, true, []bool{true}, true
+		names, result := f.scanNames(request)
+		requireEqual(t, "record count and digest size during the scan", [2]int{len(names), len(result.Digest)}, [2]int{100, 0})
+
+		f.requireSuccess(f.host.WaitForRangeDigests(t.Context(), layout.DiskID{}))
+		changes := append(newValueChanges("!catch-up %d", 1), diskapi.Change{Key: newObjectKey("00001")})
+		f.requireSuccess(f.host.StoreCatchUpRecords(t.Context(), layout.DiskID{}, result.Cursor.BootID, changes, true))
+		f.requireExactDigest(f.getDisk(), request)
+		request.AllowsNonVoting = false
+		_, isAnswered := f.getDisk().readRangeDigest(&request)
+		requireEqual(t, "isAnswered without AllowsNonVoting", isAnswered, false)
+	})
+}

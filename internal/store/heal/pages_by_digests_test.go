@@ -83,7 +83,7 @@ func TestRestartWithTrimmedCursorsScansEachDiskOnce(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := testOptions{}
-	options.SetSize, options.Parity, options.ChangeLogBytes = 8, 2, 4096
+	options.SetSize, options.Parity, options.ChangeLogBytes = 8, 2, 256<<10
 	runCluster(t, options, func(c *testCluster) {
 		c.fillWithoutHealing()
 		c.restartAllNodes()
