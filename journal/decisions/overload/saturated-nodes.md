@@ -52,7 +52,7 @@ The models of [V1](../../bugs/overload/V1.md) still fail: their listings are slo
 The feed suspended an unused bucket only above 4,000 writes a second, which slow nodes never reach. It now also does so while a round takes longer than the hedge delay of a barrier, and another bucket is in use.
 On the busy rig, in six imports each, pages had 706 to 914 a second against 152 to 679, and the import 570 to 1,838 against 736 to 1,574.
 
-These lost. The unchanged code had 0.15 to 0.25 beside an import, and 0.05 and 0.18 during a burst.
+These lost. With only the discarding of unstable entries, the code had 0.15 to 0.25 beside an import, and 0.05 and 0.18 during a burst.
 
 | option | idle rig | why not |
 | --- | --- | --- |
@@ -66,17 +66,13 @@ These lost. The unchanged code had 0.15 to 0.25 beside an import, and 0.05 and 0
 
 ## Results
 
-The figures on 3 cores are from the idle rig, with 30,000 keys and 900 writes a second. They are those of `shardwalk bench scenario`, whose waves start cold, so they are not comparable with those of the earlier entries.
+[The performance page](../../../docs/reference/performance.md#overload) has the table and its method. Its waves start cold, and its baselines differ, so it is not comparable with the earlier entries.
 
-| case | target | 3 cores |
-| --- | --- | --- |
-| pages during a burst of 1.3 and 3 times the capacity | 0.5 | 0.16 to 0.29 |
-| pages 5 to 10 s after it | 0.9 | 0.58, 0.85, 1.02, 1.10 |
-| pages beside an import into another bucket; into the listed one | 0.8 | 0.29, 0.34; 0.11, 0.16 |
-| pages of a proxy that forwards too many writes | 0.8 | 0.31, 0.90 |
-| pages while 4 nodes catch up | 0.7 | 0.28; it ended after 15 s |
-| pages during a rebuild | 0.7 | 0.83; it ended after 34 s |
-
+- **The move** on 3 cores switched after 53 and 56 s, and dropped its parents after 214 and 241 s. The second run ended after 425 s; the first was stopped at 330 s, with one disk left to clean up.
+  On the busy rig, at 450 writes a second, one move dropped its parents after 189 s, and another still had one after 425 s, while writes were being refused.
+- **The catch-up** of `P` nodes now has four times the share. That probably costs pages on 3 cores (0.28), and was not measured by itself.
+- **30 minutes of churn** ran on the busy rig, at 631 writes a second, 0.4 of the capacity at its start. Pages fell to 0.21 of the first quarter, and 80% of the writes were acknowledged.
+  Peak memory was flat (1.02). Disk use stayed at 1.2 to 1.3 GiB from minute 5 to 20. It then grew to 2.1 GiB, while up to 577 writes a second failed. That growth was not diagnosed.
 
 ## What stands in the way
 
