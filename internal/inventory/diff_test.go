@@ -127,6 +127,15 @@ func TestTimesAreComparedOnRequestInWholeSeconds(t *testing.T) {
 	}
 }
 
+// A manifest of release 0.1.0 has milliseconds, and later listings have whole seconds.
+func TestSameObjectNeedsOnlyEqualSecondsIfNewLacksMilliseconds(t *testing.T) {
+	for olderMillis, expected := range map[int64]bool{1000: true, 1999: true, 999: false, 2000: false, unknownValue: false} {
+		if actual := isSameObject(&Entry{ModifiedMillis: olderMillis}, &Entry{ModifiedMillis: 1000}); actual != expected {
+			t.Errorf("olderMillis=%d: expected %t, actual %t", olderMillis, expected, actual)
+		}
+	}
+}
+
 func TestSameObjectNeedsEqualMillisecondsIfOldHasThem(t *testing.T) {
 	for olderMillis, expected := range map[int64]bool{1500: true, 1000: true, 1499: false, 2000: false, unknownValue: false} {
 		if actual := isSameObject(&Entry{ModifiedMillis: olderMillis}, &Entry{ModifiedMillis: 1500}); actual != expected {

@@ -28,9 +28,10 @@ type scopeChecker struct {
 }
 
 // isSameObject reports whether two entries of one name stem from one write. A copy in another bucket has another time.
+// Milliseconds count only if both entries have them.
 func isSameObject(older, newer *Entry) bool {
 	isChanged, err := hasChanged(older, newer, true)
-	return !isChanged && err == nil && (older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis%1000 == 0)
+	return !isChanged && err == nil && (older.ModifiedMillis == newer.ModifiedMillis || older.ModifiedMillis%1000 == 0 || newer.ModifiedMillis%1000 == 0)
 }
 
 // noteAmbiguousKey takes the entries of one name.

@@ -305,11 +305,12 @@ class UpgradeCheck:
         require_equal("resumed manifest", STATIC_KEYS, [line.split("\t")[0] for line in lines])
         self.put_object("static/added", b"added")
         self.put_object(STATIC_KEYS[1000], b"changed")
-        self.delete_object(STATIC_KEYS[2000])
+        map_parallel(self.delete_object, STATIC_KEYS[2000:2050])
+        expected = ["changed\t01000", *(f"deleted\t{index:05}" for index in range(2000, 2050)), "added\tadded"]
         self.require_client_output(BINARY, "ls", "s3://data/static/", "--output=new.parquet")
         for name, new_side in itertools.product([*self.manifests, "resumed.txt"], ["s3://data/static/", "new.parquet"]):
             lines = self.require_client_output(BINARY, "diff", name, new_side).splitlines()
-            require_equal(f"diff {name} {new_side}", ["changed\t01000", "deleted\t02000", "added\tadded"], lines)
+            require_equal(f"diff {name} {new_side}", expected, lines)
             self.counts["checked_diffs"] += 1
 
     def check_proxy_mismatch(self):
