@@ -40,3 +40,4 @@
 | [review-final-listing-and-sync-0.4.0](review-final-listing-and-sync-0.4.0.md) | Review of the last changes to listings, disks and sync, and of their tests. |
 | [release-checks-0.4.0](release-checks-0.4.0.md) | Scripts, `verify` scenarios and long simulation for 0.4.0. |
 | [promises-0.4.0](promises-0.4.0.md) | The promises of 0.4.0, checked in the histories of real clusters under faults. |
+| [upgrades-0.4.0](upgrades-0.4.0.md) | Upgrades from every release, the packages, and the commands of the README. |
