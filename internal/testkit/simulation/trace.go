@@ -234,6 +234,10 @@ func writeComposite(text *strings.Builder, value reflect.Value) {
 		}
 		text.WriteString("}")
 	case reflect.Slice:
+		if value.Type().Elem().Kind() == reflect.Uint8 {
+			fmt.Fprintf(text, "%dB", value.Len())
+			return
+		}
 		text.WriteString("[")
 		for index := range value.Len() {
 			writeValue(text, "", value.Index(index))
