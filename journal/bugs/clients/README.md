@@ -2,6 +2,7 @@
 
 | entry | subject |
 | --- | --- |
+| [check-kept-objects](check-kept-objects.md) | a check without deletes called equal objects different |
 | [clients-1](clients-1.md) | `mc mv` deletes objects that were never copied |
 | [clients-2](clients-2.md) | DeleteObjects with a raw carriage return deletes another key |
 | [clients-3](clients-3.md) | a sync keeps stale content, because Last-Modified is the end of an upload |
