@@ -1,7 +1,10 @@
 package heal
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +15,8 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/testkit/slowtest"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // interceptingTransport lets intercept replace a call. It returns false to send it.
@@ -273,6 +278,69 @@ func TestSlowHealingAttemptsOnlyPreparesThatStayUncommitted(t *testing.T) {
 				c.waitUntilReady()
 				if count := readCount.Load(); (count < prepareCount) != areInFlight {
 					t.Errorf("expected fewer than %d reads only for writes in flight, actual %d", prepareCount, count)
+				}
+			})
+		})
+	}
+}
+
+// While the first page is attempted, lower write ids are added, which shortens that page, or discarded, which lengthens it.
+func TestHealingAttemptsEveryPrepareWhileItsPagesShift(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const shiftCount, stableCount = 300, maxPrepareCount + 100
+	for _, addsPrepares := range []bool{false, true} {
+		t.Run(fmt.Sprint("addsPrepares=", addsPrepares), func(t *testing.T) {
+			runCluster(t, testOptions{settings: Settings{RebuildBytesPerSecond: 1000 * minRebuildCost}}, func(c *testCluster) {
+				c.stopNode(0)
+				writeIDs := make([]record.WriteID, shiftCount+stableCount)
+				for index := range writeIDs {
+					writeIDs[index] = record.NewWriteID(time.Now())
+				}
+				slices.SortFunc(writeIDs, func(a, b record.WriteID) int { return bytes.Compare(a[:], b[:]) })
+				prepareWrites := func(ids []record.WriteID) {
+					var calls errgroup.Group
+					calls.SetLimit(100)
+					for _, id := range ids {
+						calls.Go(func() error {
+							request := &diskapi.PrepareRequest{Disk: getDiskID(1), Key: newKey(fmt.Sprintf("%x", id[:])), WriteID: id, Payload: diskapi.Payload{Header: []byte("m")}}
+							_, err := diskapi.Prepare.Call(c.t.Context(), c.Client, 1, request)
+							return err
+						})
+					}
+					c.check(calls.Wait())
+				}
+				if prepareWrites(writeIDs[shiftCount:]); !addsPrepares {
+					prepareWrites(writeIDs[:shiftCount])
+				}
+				var attemptedIDs sync.Map
+				var hasBegun atomic.Bool
+				c.Network.SetFilter(func(message rpctest.Envelope) rpctest.Action {
+					var request diskapi.ReadPayloadRequest
+					if !message.IsReply && message.Method == diskapi.ReadPayload.ID && message.From == 0 {
+						if _, err := request.UnmarshalMsg(message.Payload); err == nil {
+							attemptedIDs.Store(request.WriteID, true)
+							hasBegun.Store(true)
+						}
+					}
+					return rpctest.Deliver
+				})
+				c.StartNode(0)
+				c.waitUntil("the first attempt has begun", time.Minute, hasBegun.Load)
+				if addsPrepares {
+					prepareWrites(writeIDs[:shiftCount])
+				}
+				for index := 0; !addsPrepares && index < shiftCount; index++ {
+					_, err := diskapi.DiscardPrepare.Call(c.t.Context(), c.Client, 1, &diskapi.DiscardPrepareRequest{Disk: getDiskID(1), WriteID: writeIDs[index]})
+					c.check(err)
+				}
+				c.waitUntilReady()
+				skippedIDs := slices.DeleteFunc(writeIDs[shiftCount:], func(id record.WriteID) bool {
+					_, isAttempted := attemptedIDs.Load(id)
+					return isAttempted
+				})
+				if len(skippedIDs) != 0 {
+					t.Errorf("expected an attempt at each of %d prepares, actual %d without one", stableCount, len(skippedIDs))
 				}
 			})
 		})
