@@ -41,3 +41,4 @@
 | [release-checks-0.4.0](release-checks-0.4.0.md) | Scripts, `verify` scenarios and long simulation for 0.4.0. |
 | [promises-0.4.0](promises-0.4.0.md) | The promises of 0.4.0, checked in the histories of real clusters under faults. |
 | [upgrades-0.4.0](upgrades-0.4.0.md) | Upgrades from every release, the packages, and the commands of the README. |
+| [review-final-overload-0.4.0](review-final-overload-0.4.0.md) | Review of admission, background work and the last changed tests: small PUTs over TLS bypassed the limiter. |
