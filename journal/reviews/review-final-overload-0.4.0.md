@@ -54,5 +54,5 @@ Every rebuild and move ended. No write was refused directly after the load. In o
 ## Repeated runs
 
 14 new or changed simulation tests passed 25 runs each. The new tests of other packages passed 20 runs each, except those of `replication/walk`, whose repetitions reached the review's limit of 4 minutes without a failure.
-`TestPacedMoveOvertakesAnImportOfScatteredKeys` has the smallest margin. In 190 runs its switch came in round 62 or 63, or in 17 of them, after the lost cursor above, in round 83 or 84. The bound is 90.
+`TestPacedMoveOvertakesAnImportOfScatteredKeys` has the smallest margin. In 190 runs its switch came in round 62 or 63, or in 16 of them, after the lost cursor above, in round 83 or 84. The bound is 90.
 Without the credit there is no switch by round 240.
