@@ -50,3 +50,5 @@ One scan of each disk is 2.3 million records. The scan that computes the digests
 - A disk that differs in every page of 2,048 records is still scanned by all 15 others, and they wait for it. A few missed writes in each thousand suffice, if their keys are scattered.
 - A set stays exposed until its coordinator has stored new cursors. After an overrun, a comparison starts at the current heads of the logs. If clients overrun those too, another follows.
   So the exposure ends at most two comparisons after the load does. That follows from the code, and its duration was not measured. A comparison of equal disks now scans one disk instead of 16.
+
+[The full rig](../../measurements/full-rig-0.4.0.md#not-asked-a-restart-after-the-import) later had one such restart with this change: 126 s without service, against 279 s.
