@@ -72,7 +72,36 @@ These lost. With only the discarding of unstable entries, the code had 0.15 to 0
   On the busy rig, at 450 writes a second, one move dropped its parents after 189 s, and another still had one after 425 s, while writes were being refused.
 - **The catch-up** of `P` nodes now has four times the share. That probably costs pages on 3 cores (0.28), and was not measured by itself.
 - **30 minutes of churn** ran on the busy rig, at 631 writes a second, 0.4 of the capacity at its start. Pages fell to 0.21 of the first quarter, and 80% of the writes were acknowledged.
-  Peak memory was flat (1.02). Disk use stayed at 1.2 to 1.3 GiB from minute 5 to 20. It then grew to 2.1 GiB, while up to 577 writes a second failed. That growth was not diagnosed.
+  Peak memory was flat (1.02). Disk use stayed at 1.2 to 1.3 GiB from minute 5 to 20. It then grew to 2.1 GiB, while up to 577 writes a second failed. That run has no figures by file type; the next section reproduces such a growth.
+
+## Disk use while most writes fail
+
+One run on e4fd09da, on the busy rig with default settings: `bench load --objects 30000`, then `bench wave --listers 48 --writes-per-second 4000 --duration 540s`.
+About 580 writes a second were acknowledged, and the checker reported no violation. `bench` was killed about 50 s into its final deletes. Sizes are in MiB, summed over the 32 disks.
+
+| time | live objects | payload logs | index tables | journals | healthy disks |
+| --- | --- | --- | --- | --- | --- |
+| start of the wave | 58,000 | 278 | 68 | 288 | 32 |
+| 3 minutes, the last purge | 92,000 | 553 | 169 | 293 | 31 |
+| 9 minutes, the end of the writes | 157,000 | 1,061 | 377 | 2,137 | 19 |
+| `bench` is killed | not counted | 1,063 | 388 | 2,485 | 19 |
+| 2 minutes later, the next purge | not counted | 962 | 406 | 1,361 | 32 |
+| 3 more minutes, half of them with 200 writes a second | not counted | 996 | 271 | 1,361 | 24, beside another cluster on the same cores |
+
+No leak was found, and no code was changed. The growth has two causes:
+
+- **Live objects.** The writer of `bench` does not retry a failed DELETE, so its key stays until the run ends. The payload logs had 4.9 to 6.9 KiB for each live object, which is within their garbage limit.
+  The `churn` scenario therefore has a constant live set only while its writes succeed.
+- **Change logs.** After 3 minutes the coordinators of both sets fell behind the change logs. They finished no purge for 10 minutes, and the logs were not trimmed. The largest journal reached 91 MiB; its limit is 128 MiB, or 1/32 of a small drive.
+  A journal then shrinks only to twice the checkpoint distance, 37 to 48 MiB, and recycles those segments. That is the 1,361 MiB.
+
+Tombstones also waited for the purge, and have no limit of their own: the index tables lost 177 MiB from their peak of 448 once purges ran. Orphans were negligible (about 2,200 aborted writes), as were the listing caches (at most 21 MiB).
+
+**The stalled coordinators cost more than space.** A disk that has missed a heartbeat stays `healing` until its coordinator has read all logs. So `status` showed 9 of 16 nodes ready, and `MAY LOSE` 0 for both sets, although 15 of 16 disks voted and the other one was only slow.
+Node 0, a coordinator, was at its memory limit and did not answer `status` within 3 s. In a CPU profile of it, reading changes from journal segments took 47%.
+By reading, and not confirmed: a session stores its cursors only after `tail.follow` has reached the heads, so each session that a late heartbeat ends loses its progress. Storing cursors within `follow` is the first change to try.
+
+Flat disk use for 30 minutes at the default purge interval has still not been shown: it needs a run in which the writes succeed.
 
 ## What stands in the way
 
