@@ -17,7 +17,7 @@ All runs shared 24 cores with other work, at a load average of 140 to 490, unles
 | `scripts/simulate.sh`, seeds up to 6,199 | acb8e4a2 | All 5,800 finished schedules passed: 4,300 scaled, and 500 with moves. |
 | 3,712 conditional, versioned, ranged, paced, rewrite, retirement and deleted-prefix schedules | acb8e4a2 | 3,710 passed. Two had a failed request where none is allowed. |
 
-**Without a complete pass:** `churn-long`, which did not finish at this load, and the three scenarios that timed out twice.
+**Without a complete pass:** `churn-long`, which did not finish, and `versions-moves` and `lifecycle`, which timed out in every run with the default load.
 
 ## Scenarios
 
@@ -33,6 +33,16 @@ The load recorded the missing header as `null`. The checker now takes the id fro
 | `lifecycle` | 50 objects expire within a minute | One expired every 4 to 10 s. At a share of 0.05, a deletion that takes 500 ms is followed by a pause of 10 s. |
 
 The last three passed on e8f6f6e5 with `--keys 3000 --rate 60 --page-rate 20`. That smaller load does not replace a run with the defaults on an idle machine.
+
+**Default settings on 4 cores,** on e4fd09da. These cores were not idle either: other builds used them at the start, and one sample showed 36 to 45% of steal time. None of the four finished runs had a violation.
+
+| scenario | on the same cores | result |
+| --- | --- | --- |
+| `grow-and-shrink` | `churn-long` | Passed, with 431,567 operations checked. Its first move took 2 min 59 s of the 3 minutes allowed. |
+| `versions-moves` | an overloaded cluster of 16 nodes, for most of the move | Timed out in the first move, while 4 disks were deleting moved data. Its phases with faults did not run. |
+| `lifecycle` | `churn-long` | Timed out in the first expiry. |
+| `lifecycle` | no other scenario | Timed out there too: about 32 of 50 objects expired in the minute, and the rest within 4 s of the end of the load. Its kill and pause did not run. |
+| `churn-long` | the runs above | Stopped after 27 minutes, at about round 113 of 120. It reports its sizes and checks its history only at the end, so there is no result. |
 
 ## Scripts
 
