@@ -3,9 +3,12 @@ package object
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/liveness"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
@@ -50,6 +53,60 @@ func TestCompletionThatMayHaveCountedIsNotRefusedInTheNextGeneration(t *testing.
 		f.check(f.store.options.Buckets.SetSetting(f.Context(), testBucket, bucket.SettingLifecycle, "rules"))
 		f.Network.SetFilter(nil)
 		f.Network.ReleaseHeld()
+	})
+}
+
+// confirmableClient is a waitingClient until isConfirmed is set, and has no wait time afterwards.
+type confirmableClient struct {
+	waitingClient
+	isConfirmed atomic.Bool
+}
+
+func (c *confirmableClient) Observe() liveness.Status {
+	if c.isConfirmed.Load() {
+		return liveness.Status{}
+	}
+	return c.waitingClient.Observe()
+}
+
+// A PUT replaces the object before its commit, so the decision alone completes the upload. New lifecycle rules then
+// make the completion start over, and it meets that decision.
+func TestCompletionIsNotRefusedByItsOwnDecision(t *testing.T) {
+	t.Parallel()
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+		uploadID := f.createUpload("key")
+		completion := f.putParts("key", uploadID, newData(1))
+		holdRequests := func(method rpc.MethodID, text string) {
+			f.Network.SetFilter(func(envelope rpctest.Envelope) rpctest.Action {
+				if envelope.Method == method && !envelope.IsReply && bytes.Contains(envelope.Payload, []byte(text)) {
+					return rpctest.Hold
+				}
+				return rpctest.Deliver
+			})
+		}
+		target, _ := f.readStored()
+		holdRequests(diskapi.Prepare.ID, string(target.Key))
+		results := make(chan error, 1)
+		client := &confirmableClient{waitingClient: waitingClient(time.Now())}
+		go func() {
+			_, err := f.store.CompleteUpload(liveness.NewContext(f.Context(), client), testBucket, "key", uploadID, completion)
+			results <- err
+		}()
+		time.Sleep(time.Second)
+		f.Network.SetFilter(nil)
+		f.put("key", newData(2))
+		holdRequests(diskapi.Read.ID, uploadID)
+		f.Network.ReleaseHeld()
+		time.Sleep(20 * time.Millisecond)
+		f.put("key", newData(3)) // The first PUT has overtaken the completion, and this one is its successor.
+		time.Sleep(200 * time.Millisecond)
+		client.isConfirmed.Store(true)
+		f.check(f.store.options.Buckets.SetSetting(f.Context(), testBucket, bucket.SettingLifecycle, "rules"))
+		f.Network.SetFilter(nil)
+		f.Network.ReleaseHeld()
+		if err := <-results; err != nil && !errors.Is(err, ErrCompletionPending) {
+			f.Errorf("the only completion of the upload failed with error=%v, expected none or ErrCompletionPending", err)
+		}
 	})
 }
 

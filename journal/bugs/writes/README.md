@@ -64,3 +64,4 @@
 | [transfers-5](transfers-5.md) | `100 Continue` passes for the probe of a client |
 | [version-leftovers](version-leftovers.md) | interrupted requests left wrong entries in a key's history |
 | [promotion-clock](promotion-clock.md) | lifecycle expiry hides a version that a slow gateway has just made current |
+| [own-decision](own-decision.md) | a completion was refused by its own decision |
