@@ -1,5 +1,19 @@
 # The targets of 0.4.0
 
+| target | measured | entry |
+| --- | --- | --- |
+| local direct wave, 1.3 times the ceiling | 1.47, 1.18, 1.18: met in the median | below |
+| full rig, proxied, 1.15 | **missed:** 1.32 to 1.40 in the median | [full-rig-0.4.0](full-rig-0.4.0.md) |
+| wide rig, 1.1 and 2 s | met on 480 machines: 1.05 and 1.21 s | [wave-time-wide-rig](wave-time-wide-rig.md) |
+| 200 exact jobs | met: the slowest took 177 s on 40 million keys | [full-rig-0.4.0](full-rig-0.4.0.md) |
+| a sync and an audit of 40 million keys in 90 s | met: 83 and 53 s | [hundred-million-keys](hundred-million-keys.md) |
+| sync, 20 times the best peer | met: 25 to over 37 times | [sync](../decisions/tools/sync.md) |
+| large copies at the best peer's rate | met on two routes; **missed** on two: 0.90 and 0.93, or 0.70 without a stored checksum | [sync](../decisions/tools/sync.md) |
+| no page over 10 s in 100 million flat keys | met before and after their deletion; **missed** during it (51 s), and not run again at that size since the fix | [deleted-prefixes](../decisions/listing/deleted-prefixes.md) |
+| density: 1.5 times the CPU, twice the write p99 | met for pages and new keys; **missed** for overwrites (2.3) and the p99 (up to 3.7) | [density](../decisions/disks/density.md) |
+| overload | goodput met; **most page ratios missed** on 3 cores, and the import and the proxy on 16; flat disk use **not shown** | [saturated-nodes](../decisions/overload/saturated-nodes.md) |
+| ListObjectsV2 with versions, 0.9 | met: 0.96 to 1.11 | [version-listing](../decisions/listing/version-listing.md) |
+
 ## A plain bucket pays nothing
 
 Commit 134b989b against 0.3.2, in turn, three times each, on an idle machine with 32 cores. 48 nodes with 8 disks on tmpfs, and 1 million objects. The machine became faster from run to run, so compare the pairs.
@@ -71,4 +85,12 @@ Most rates are below those that the performance page had before. No older build 
 | size of the loaded cluster, GiB | 16.5 | 22.9 |
 
 The ceiling and the peer are 20 to 35% slower too, which suggests a slower machine. That does not explain the last two rows.
-**Open:** V1 markers may have regressed, as [the full rig](full-rig-0.4.0.md) also suggests, and the larger size was not traced.
+So 00a635e1 ran in turn with 0.3.2, on 400,000 objects. The host was busy, so each cell ends with the core-seconds that its run waited.
+
+| pages a second: V2, V1, `start-after` | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| 0.3.2 | 19,053, 7,113, 7,689 (31) | 23,212, 8,706, 4,998 (60) | 8,439, 1,731, 4,140 (232) |
+| 0.4.0 | 22,717, 2,735, 4,056 (111) | 23,308, 5,500, 997 (226) | 26,191, 6,525, 8,118 (34) |
+
+**The size is no regression:** 8,169 and 8,228 MiB after the load. Pages without a token follow the host's load in both releases. In the quietest run of each, V1 has 0.92 of its former rate and `start-after` 1.06,
+so the lower ratios are at least partly the faster V2. **Open:** these runs are too noisy to exclude a loss for V1, which [the full rig](full-rig-0.4.0.md) also suggests.
