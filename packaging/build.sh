@@ -39,7 +39,7 @@ install_completion zsh usr/share/zsh/vendor-completions/_shardwalk
 install_completion fish usr/share/fish/vendor_completions.d/shardwalk.fish
 install_file 644 LICENSE usr/share/doc/shardwalk/copyright
 # The documents keep their paths, so that the links between them work.
-for document in *.md LICENSE $(find docs journal -type f | sort) examples/*.* scripts/*.* packaging/alerts.yml packaging/examples/*; do
+for document in *.md LICENSE $(find docs journal -type f | sort) examples/*.* scripts/*.* packaging/alerts.yml packaging/*.service packaging/examples/*; do
   install_file 644 "$document" "usr/share/doc/shardwalk/$document"
 done
 # Prometheus configurations name this path.
