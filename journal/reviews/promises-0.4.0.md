@@ -81,3 +81,14 @@ The last three need a fault or a write within milliseconds. This check does not 
 - Lifecycle rules for uploads and markers, and that every due object is deleted in the end.
 - Token expiry in real time, an exact pass that takes minutes, and ranged reads of objects with more than two parts.
 - Power loss during a move or a restore, restore drills, and the repair of an unsafe rack layout.
+
+## The repeats
+
+All eight scenarios then ran at once, by another model, on a saturated machine.
+
+| commit | result |
+| --- | --- |
+| 5c6b52e0 | Two completions [were refused by their own decision](../bugs/writes/own-decision.md), which is fixed. One versioned DELETE that raced with conditional writes got 503 without a fault, which is a known issue. |
+| 7db66be9, the last change of the code, with another seed | Every group held, in 2.06 million checks. |
+
+The eight [upgrades](upgrades-0.4.0.md) from the four releases, stopped and killed, held on 5c6b52e0.

@@ -67,3 +67,8 @@ Their objects, and those of `volumes-3`, `volumes-4`, `volumes-9` and `histories
 | scaled `TestVersionSeeds`, 1078 | a copy timed out after 8 s | With syncs of 40 ms and an orphan interval of 200 ms, one disk dropped the prepare just before the commit. The gateway then waited for the paused node. The copy took effect. This is open, and needs an interval far below the default. |
 
 `scripts/simulate.sh` ran none of the newer kinds of schedules. `TEST_PREFIX` now selects four of them.
+
+## On the last change of the code, 7db66be9
+
+`lifecycle` passed with its defaults in 28 s on 24 idle cores. On 8 saturated ones it timed out again, without a violation.
+`versions-moves` ran both moves with their faults on 8 shared cores, and `churn-long` ran for 10 minutes; neither had ended when this was written.
