@@ -7,18 +7,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"shardwalk/internal/admin"
 	"shardwalk/internal/config"
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/store/heal"
 )
 
 func newRecoverCommand() *cobra.Command {
 	var set int
 	var absentPatterns []string
+	var keyListPath string
 	var isConfirmed, deletesLost, keepsAccessKeys, usesExcludedDisks bool
 	command := &cobra.Command{
 		Use:   "recover --set INDEX",
@@ -38,10 +41,11 @@ of service until its directories are emptied.`,
 	}
 	command.Flags().IntVar(&set, "set", 0, "index of the set, from \"shardwalk status\"")
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the loss and return the set to service")
-	command.Flags().BoolVar(&deletesLost, "delete-lost", false, "also delete the lost objects, so that a sync uploads them again; otherwise they stay listed and fail to read")
+	command.Flags().BoolVar(&deletesLost, "delete-lost", false, "also delete the lost objects, so that \"sync --keys-from\" can put them back; otherwise they stay listed and fail to read")
 	command.Flags().BoolVar(&keepsAccessKeys, "keep-access-keys", false, "do not disable the access keys whose revocation or rotation may have been lost; repeat those yourself")
 	command.Flags().BoolVar(&usesExcludedDisks, "use-given-up-disks", false, "accept disks that an earlier recovery or restore gave up, although they revive deleted keys and buckets")
 	command.Flags().StringSliceVar(&absentPatterns, "without", nil, "nodes that may be absent, with ranges; gives up a placement table that only they have, and the data that it moved")
+	command.Flags().StringVarP(&keyListPath, "output", "o", "", "append the keys of the lost objects to this `file`, for \"sync --keys-from\"")
 	command.MarkFlagsOneRequired("set")
 	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
 		if deletesLost && !isConfirmed {
@@ -51,13 +55,35 @@ of service until its directories are emptied.`,
 		if err != nil {
 			return nil, nil, err
 		}
+		var keyListFile *os.File
+		if command.Flags().Changed("output") {
+			// The file is opened before any object is deleted. A repeated command, which finds none lost, keeps its lines.
+			if keyListFile, err = os.OpenFile(keyListPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666); err != nil {
+				return nil, nil, fmt.Errorf("--output: %w", err)
+			}
+			defer keyListFile.Close()
+		}
 		options := heal.RecoverOptions{DryRun: !isConfirmed, DeleteLost: deletesLost, KeepAccessKeys: keepsAccessKeys, UsesExcludedDisks: usesExcludedDisks}
 		report, err := client.RecoverSet(ctx, set, options, absentNodes...)
 		if err != nil {
 			return nil, nil, err
 		}
-		return report, func(output io.Writer) error { return printRecoveryReport(output, report, deletesLost) }, nil
+		if keyListFile != nil {
+			_, err = keyListFile.Write(formatLostKeys(report))
+			err = cmp.Or(err, keyListFile.Sync())
+		}
+		return report, func(output io.Writer) error { return printRecoveryReport(output, report, deletesLost) }, err
 	})
+}
+
+// formatLostKeys omits older versions, because their keys may have been deleted on purpose.
+func formatLostKeys(report *admin.RecoveryReport) (lines []byte) {
+	for _, lost := range report.Lost {
+		if bucketName, isKnown := report.BucketNames[lost.BucketID]; isKnown && lost.IsObject && lost.VersionID == "" {
+			lines = inventory.AppendLostKey(lines, bucketName, lost.Name)
+		}
+	}
+	return lines
 }
 
 func printLostObjects(buffered *bufio.Writer, report *admin.RecoveryReport) {

@@ -85,6 +85,9 @@ func (f *syncFlags) register(command *cobra.Command) {
 	flags.BoolVar(&f.isCheck, "check", false, "print the differences, write nothing, and exit with status 1 if there are any; --delete=false ignores what the source lacks")
 	flags.StringArrayVar(&options.Include, "include", nil, "only names that match this `pattern`, such as '*.bam' or 'p001/**'; may be repeated")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "neither copy nor delete names that match this `pattern`; may be repeated")
+	flags.StringVar(&options.KeyListPath, "keys-from", "", "only the names in this `file`, which \"recover --output\" or \"diff\" wrote")
+	flags.BoolVar(&options.IgnoresExisting, "ignore-existing", false, "never replace an object of the destination")
+	flags.StringVar(&options.AcceptedRecoveryID, "accept-recovery", "", "replace and delete again after the restore or recovery of the source that has this `id`")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultSyncConcurrency, "objects and parts in progress at most; fewer while the store answers SlowDown")
 	flags.Func("bandwidth-limit", "copy at most this `size` a second, such as 100MB or 1GiB (default no limit)", func(text string) (err error) {
 		options.BytesPerSecond, err = parseSizeBound(strings.TrimSuffix(strings.TrimSpace(text), "/s"))
@@ -112,6 +115,10 @@ func (f *syncFlags) validate(flags *pflag.FlagSet, arguments []string) error {
 		return fmt.Errorf("--every %s must be positive", f.interval)
 	case flags.Changed("max-delete") && !options.Deletes:
 		return errors.New("--max-delete needs --delete")
+	case flags.Changed("keys-from") && options.KeyListPath == "":
+		return errors.New("--keys-from is empty")
+	case options.IgnoresExisting && options.Deletes && options.Mode != mirror.Check:
+		return errors.New("--ignore-existing excludes --delete")
 	case flags.Changed("state-dir") && options.StateDirectory == "":
 		return errors.New("--state-dir is empty")
 	case options.ComparesHeaders && (!isLocation(arguments[0]) || !isLocation(arguments[1])):

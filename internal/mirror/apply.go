@@ -58,6 +58,8 @@ func (r *run) applyTask(ctx context.Context, next task, publisher *publisher) (e
 	}
 	if err := r.destination.CheckName(next.object.Name, next.object.Size); err != nil {
 		return err
+	} else if next.action == actionReplace && r.recoveryErr != nil {
+		return errSourceRecovered
 	} else if r.options.Mode != Write {
 		r.update(func() error { return r.differences.Put([]byte(next.object.Name), next.encode()) })
 		return nil
@@ -114,7 +116,12 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 			result.Replaces = next.action == actionReplace
 			publisher.add(next, result)
 		}
-		if !storage.IsSuperseded(copyErr) {
+		if errors.Is(copyErr, storage.ErrExists) {
+			r.mutex.Lock()
+			r.countUnchangedLocked()
+			r.mutex.Unlock()
+			return nil
+		} else if !storage.IsSuperseded(copyErr) {
 			return copyErr
 		}
 		r.noteVanished(next.object)

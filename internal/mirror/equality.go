@@ -15,6 +15,7 @@ type equality struct {
 	// hasDirectory means that a side is a directory, whose ETags say nothing about content.
 	hasDirectory    bool
 	comparesHeaders bool
+	ignoresExisting bool
 	// stateCreatedAt is zero in a first sync.
 	stateCreatedAt time.Time
 }
@@ -26,7 +27,7 @@ func (e equality) selectAction(name []byte, source, destination *inventory.Entry
 	switch {
 	case destination == nil:
 		return actionAdd
-	case e.hasDirectory && isDirectoryName(name) && source.Size == 0 && destination.Size <= 0:
+	case e.ignoresExisting || e.hasDirectory && isDirectoryName(name) && source.Size == 0 && destination.Size <= 0:
 		return actionNone
 	case source.Size != destination.Size:
 		return actionReplace

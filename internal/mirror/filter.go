@@ -65,8 +65,11 @@ func (s *patternSet) matchesName(name []byte) bool {
 	return !s.isEmpty() && s.matchesTree(name[:bytes.LastIndexByte(name, '/')+1]) || len(s.names.Include) > 0 && s.names.SelectsKey(name)
 }
 
-// nameFilter applies --include and --exclude.
-type nameFilter struct{ included, excluded patternSet }
+// nameFilter applies --include, --exclude and --keys-from.
+type nameFilter struct {
+	included, excluded patternSet
+	keys               keyList
+}
 
 func newNameFilter(include, exclude []string) (*nameFilter, error) {
 	// In rsync and the AWS CLI, an --include can override this exclusion. Here the run would succeed without a copy.
@@ -81,7 +84,7 @@ func newNameFilter(include, exclude []string) (*nameFilter, error) {
 }
 
 func (f *nameFilter) selectsName(name []byte) bool {
-	return (f.included.isEmpty() || f.included.matchesName(name)) && !f.excluded.matchesName(name)
+	return (f.included.isEmpty() || f.included.matchesName(name)) && !f.excluded.matchesName(name) && f.keys.selectsName(name)
 }
 
 func (f *nameFilter) excludesTree(name []byte) bool { return f.excluded.matchesTree(name) }

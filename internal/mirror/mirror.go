@@ -40,6 +40,12 @@ type Options struct {
 	DeleteLimit DeleteLimit
 	// Include and Exclude are patterns of inventory.Filter, for names relative to each location.
 	Include, Exclude []string
+	// KeyListPath, if set, is a file for inventory.ReadKeyList. No other name is copied or deleted.
+	KeyListPath string
+	// IgnoresExisting copies an object only if the destination has none of its name.
+	IgnoresExisting bool
+	// AcceptedRecoveryID lets the destination follow the restore or recovery of the source that has this id.
+	AcceptedRecoveryID string
 	// ComparesHeaders sends two HEAD requests for each object that seems equal in two buckets.
 	ComparesHeaders bool
 	// HasOpaqueETags means that neither store's ETags can verify content.

@@ -24,6 +24,8 @@ type pair struct {
 	destination  storage.Destination
 	serverCopier storage.ServerCopier
 	state        *state.Store
+	// stateRoot is nil if the run has no state.
+	stateRoot *os.Root
 	// cleanups run in reverse order.
 	cleanups []func()
 }
@@ -43,7 +45,7 @@ func (p *pair) openSide(ctx context.Context, location Location) (_ storage.Desti
 		if err != nil {
 			return nil, "", err
 		}
-		side.HasOpaqueETags = p.options.HasOpaqueETags
+		side.HasOpaqueETags, side.CreatesOnly = p.options.HasOpaqueETags, p.options.IgnoresExisting
 		return side, side.GetIdentity(), nil
 	}
 	side, err := directory.Open(p.options.System, location.Path)
@@ -69,6 +71,9 @@ func (p *pair) open(ctx context.Context, source, destination Location) (err erro
 		return err
 	} else if overlaps {
 		return fmt.Errorf("the source %s and the destination %s overlap", p.source, p.destination)
+	}
+	if err := p.loadKeyList(); err != nil {
+		return err
 	}
 	p.state = new(state.Store)
 	if side, isDirectory := p.destination.(*directory.Directory); isDirectory {
@@ -104,7 +109,7 @@ func (p *pair) openState(root *os.Root, err error) error {
 	}
 	switch {
 	case err == nil:
-		p.state, p.cleanups = store, append(p.cleanups, store.Release)
+		p.state, p.stateRoot, p.cleanups = store, root, append(p.cleanups, store.Release)
 	case errors.Is(err, state.ErrLocked):
 		return fmt.Errorf("%w in %s", err, root.Name())
 	case p.options.Mode == Write:

@@ -93,6 +93,7 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 	if err := p.resolveEmptyDirectory(name); err != nil {
 		return err
 	}
+	p.filter.keys.noteListed(name)
 	isSelected := p.filter.selectsName(name)
 	if p.noteUnlisted(name, source, destination, isSelected) || !isSelected {
 		return nil

@@ -33,6 +33,8 @@ type run struct {
 	listingCount int
 	// initialDestinationCount is that of the first plan, so that the run's own copies do not raise the limit on deletes.
 	initialDestinationCount int64
+	// recoveryErr is set if the source has been restored or recovered, and the destination must not follow it.
+	recoveryErr error
 
 	// mutex guards the fields below and the state, while tasks run, and orders the events.
 	mutex        sync.Mutex
@@ -53,7 +55,7 @@ func newRun(opened *pair) *run {
 	retrier := transfer.NewRetrier(options.Concurrency, options.RetryTimeout)
 	return &run{
 		pair: opened, retrier: retrier, extras: new(sorted.Table),
-		equality: equality{hasDirectory, options.ComparesHeaders && !hasDirectory, opened.state.GetCreationTime()},
+		equality: equality{hasDirectory, options.ComparesHeaders && !hasDirectory, options.IgnoresExisting, opened.state.GetCreationTime()},
 		copier: transfer.NewCopier(transfer.Config{
 			Source: opened.source, Destination: opened.destination, ServerCopier: opened.serverCopier, Retrier: retrier,
 			BytesPerSecond: options.BytesPerSecond, ByteCount: &options.Progress.ByteCount,
@@ -73,6 +75,8 @@ func (r *run) execute(ctx context.Context) error {
 	err := r.copyAndDelete(ctx)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
+	} else if r.recoveryErr != nil {
+		return errors.Join(err, r.recoveryErr)
 	} else if err != nil || r.summary.FailedCount == 0 {
 		return err
 	}
@@ -88,7 +92,7 @@ func (r *run) copyAndDelete(ctx context.Context) error {
 	if err == nil && r.options.Mode != Write {
 		err = r.reportDifferences()
 	}
-	if err == nil && r.options.Deletes && (r.summary.FailedCount == 0 || r.options.Mode == Check) {
+	if err == nil && r.options.Deletes && r.recoveryErr == nil && (r.summary.FailedCount == 0 || r.options.Mode == Check) {
 		err = r.deleteExtras(ctx, last)
 	}
 	if ctx.Err() == nil {
@@ -112,7 +116,7 @@ func (r *run) copyUntilSafe(ctx context.Context) (*plan, error) {
 			return nil, err
 		}
 		isQuiet := r.listingCount > 1 && r.summary.CopiedCount+r.summary.SkippedCount == activityBefore
-		needsEvidence := r.options.Mode == Write && r.summary.FailedCount == 0 && r.options.Deletes && r.summary.KeptCount > 0
+		needsEvidence := r.options.Mode == Write && r.recoveryErr == nil && r.summary.FailedCount == 0 && r.options.Deletes && r.summary.KeptCount > 0
 		isLast := r.listingCount == maxListingCount || r.listingCount >= minListingCount && time.Now().After(deadline)
 		if !needsEvidence || current.isExact || isQuiet || isLast {
 			return current, nil
@@ -134,6 +138,9 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	if err := r.buildPlan(ctx, current); err != nil {
 		return nil, err
 	}
+	if err := r.checkSourceRecovery(ctx); err != nil {
+		return nil, err
+	}
 	r.summary.IsExact, r.summary.InexactReason = current.isExact, current.inexactReason
 	if r.summary.KeptCount = current.extraCount; r.listingCount == 1 {
 		r.summary.UnchangedCount, r.initialDestinationCount = current.unchangedCount, current.destinationCount
@@ -144,6 +151,8 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 
 func (r *run) warnIfNothingIsSelected(first *plan) {
 	switch {
+	case r.filter.keys != nil:
+		r.warnAboutUnlistedKeys()
 	case r.options.Progress.PlannedCount.Load()+first.unchangedCount+r.summary.FailedCount > 0:
 	case first.sourceCount > 0:
 		r.report(Event{Kind: Warned, Err: fmt.Errorf("--include and --exclude select no object of the source %s", r.source)})

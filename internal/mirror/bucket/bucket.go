@@ -22,6 +22,8 @@ import (
 type Bucket struct {
 	// HasOpaqueETags means that no ETag of the store is an MD5, whatever it looks like.
 	HasOpaqueETags bool
+	// CreatesOnly makes a write fail with storage.ErrExists instead of replacing an object.
+	CreatesOnly bool
 
 	// location's prefix is empty or ends in a slash. It is the template of the listings.
 	location inventory.Source
@@ -50,6 +52,21 @@ func Open(ctx context.Context, location inventory.Source) (*Bucket, error) {
 }
 
 func (b *Bucket) String() string { return b.location.String() }
+
+// GetLocation returns the bucket, and a prefix that is empty or ends in a slash.
+func (b *Bucket) GetLocation() inventory.Location { return b.location.Location }
+
+// FetchRecoveryID returns blockapi.Report.RecoveryID, or zero for a store without the block API.
+func (b *Bucket) FetchRecoveryID(ctx context.Context) (uint64, error) {
+	if b.id == 0 {
+		return 0, nil
+	}
+	report, err := blockclient.New(b.location.Endpoints).FetchReport(ctx, b.location.Bucket, nil)
+	if err != nil {
+		return 0, fmt.Errorf("ask whether %s has been restored or recovered: %w", b, err)
+	}
+	return report.RecoveryID, nil
+}
 
 // IsDirectory returns false.
 func (b *Bucket) IsDirectory() bool { return false }

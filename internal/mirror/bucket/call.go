@@ -32,6 +32,8 @@ type call struct {
 	cancel      context.CancelCauseFunc
 	timer       *time.Timer
 	timeout     time.Duration
+	// createsOnly means that the request has no condition but the absence of its key.
+	createsOnly bool
 	// bodyErr is the failure of the request's own body, which says nothing about the endpoint.
 	bodyErr atomic.Pointer[error]
 }
@@ -81,7 +83,9 @@ func (c *call) classify(err error) error {
 		return context.Cause(c.parent)
 	}
 	c.bucket.location.Endpoints.RecordOutcome(c.parent, c.endpointIndex, err)
-	if class := getErrorClass(err); class != nil {
+	if class := getErrorClass(err); c.createsOnly && errors.Is(class, storage.ErrChanged) {
+		return storage.Classify(err, storage.ErrExists)
+	} else if class != nil {
 		return storage.Classify(err, class)
 	}
 	return err

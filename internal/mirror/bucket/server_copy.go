@@ -12,9 +12,10 @@ import (
 
 type serverCopier struct{ source, destination *Bucket }
 
-// NewServerCopier returns nil unless both buckets are reached through one endpoint with one access key.
+// NewServerCopier returns nil unless both buckets are reached through one endpoint with one access key. It also does for
+// CreatesOnly, because the 412 of a copy does not say which of its two conditions has failed.
 func NewServerCopier(source, destination *Bucket) storage.ServerCopier {
-	if !source.sharesEndpoint(destination) || !source.location.Endpoints.Clients[0].HasSameKey(destination.location.Endpoints.Clients[0]) {
+	if destination.CreatesOnly || !source.sharesEndpoint(destination) || !source.location.Endpoints.Clients[0].HasSameKey(destination.location.Endpoints.Clients[0]) {
 		return nil
 	}
 	return serverCopier{source, destination}

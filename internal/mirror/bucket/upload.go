@@ -59,7 +59,8 @@ func (u *upload) addPart(part storage.Part, etag string, header http.Header) *st
 func (u *upload) Complete(ctx context.Context) (storage.Written, error) {
 	parts := slices.SortedFunc(maps.Values(u.parts), func(first, second s3client.Part) int { return cmp.Compare(first.PartNumber, second.PartNumber) })
 	call := u.bucket.startCall(ctx, u.source.Size)
-	etag, header, err := call.client.CompleteUpload(call.ctx, u.Upload, parts, s3client.Condition{})
+	call.createsOnly = u.bucket.CreatesOnly
+	etag, header, err := call.client.CompleteUpload(call.ctx, u.Upload, parts, s3client.Condition{IsAbsent: call.createsOnly})
 	if err := call.finish(err); err != nil {
 		return storage.Written{}, err
 	}

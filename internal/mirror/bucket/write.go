@@ -39,6 +39,7 @@ func (b *Bucket) MayRewriteName(name string) bool {
 // sendBody returns the ETag of what it wrote, and the response's header.
 func (b *Bucket) sendBody(ctx context.Context, request s3client.Request, body storage.Body) (string, http.Header, error) {
 	call := b.startCall(ctx, 0)
+	call.createsOnly = b.CreatesOnly
 	if request.Body = body.Data; body.Reader != nil {
 		request.Stream, request.StreamSize = requestBody{call, body.Reader}, body.Size
 	}
@@ -61,6 +62,9 @@ func (b *Bucket) newWritten(source storage.Object, etag string, header http.Head
 func (b *Bucket) Put(ctx context.Context, source storage.Info, body storage.Body) (storage.Written, error) {
 	request := b.buildRequest(http.MethodPut, source.Name)
 	maps.Copy(request.Header, getHeader(source))
+	if b.CreatesOnly {
+		request.Header.Set("If-None-Match", "*")
+	}
 	etag, header, err := b.sendBody(ctx, request, body)
 	if err != nil {
 		return storage.Written{}, err

@@ -13,6 +13,8 @@ var (
 	// ErrNotFound and ErrChanged mean that the expected version of an object no longer exists.
 	ErrNotFound = errors.New("the object does not exist")
 	ErrChanged  = errors.New("the object has changed")
+	// ErrExists means that a write that may only create an object has met one.
+	ErrExists = errors.New("the destination has the object already")
 	// ErrRewrittenKey is an ErrNotFound: a request for the key reaches the object of another key.
 	ErrRewrittenKey = Classify(errors.New("the store takes the key for another one"), ErrNotFound)
 	// ErrTransient is a failure of one request, ErrUnavailable one of the store, and ErrSlowDown its overload or that of the link. A retry may succeed.

@@ -87,13 +87,15 @@ func (c *Copier) Copy(ctx context.Context, object storage.Object) (result Result
 	isWhole := etag.PartCount == 0 && (object.Size <= defaultPartBytes || object.Size <= storage.MaxPutBytes && !c.source.IsDirectory() && !c.destination.IsDirectory())
 	isWhole = isWhole || c.destination.IsDirectory() && strings.HasSuffix(object.Name, "/") // A directory has no parts.
 	for attemptCount := 1; ; attemptCount++ {
-		startTime := time.Now()
+		startTime, earlierErr := time.Now(), err
 		if isWhole {
 			result, err = Fetch(ctx, c.retrier, func() (Result, error) { return c.copyWhole(ctx, object) })
 		} else {
 			result, err = c.copyInParts(ctx, object, etag.PartCount)
 		}
-		if !errors.Is(err, storage.ErrCorrupt) || attemptCount == maxCorruptAttempts {
+		if earlierErr != nil && errors.Is(err, storage.ErrExists) { // That object may be the corrupt copy.
+			return result, earlierErr
+		} else if !errors.Is(err, storage.ErrCorrupt) || attemptCount == maxCorruptAttempts {
 			result.TimeSpread = time.Since(startTime) + timeTolerance
 			return result, err
 		}

@@ -64,13 +64,25 @@ func (r *Recovery) ChangeLineage(ctx context.Context, placement *layout.Placemen
 	return err
 }
 
+// ChangeRecoveryID precedes a deletion of lost objects, which a sync must not repeat in its destination.
+func (r *Recovery) ChangeRecoveryID(ctx context.Context) error {
+	err := r.tables.UpdateTable(ctx, func(next *layout.Table) error {
+		next.RecoveryID = drawID()
+		return nil
+	})
+	if err == nil {
+		r.tables.agreeOnTable(ctx) // An absent node gets the table with its next exchange.
+	}
+	return err
+}
+
 // changeLineageID records a cluster restart after the newest decided table. A recovery can remove buckets and lower versions,
 // and nodes keep cached buckets, blocks and change feeds only under one lineage id.
 func (r *Recovery) changeLineageID(ctx context.Context) (*layout.Placement, error) {
 	err := r.tables.UpdateTable(ctx, func(next *layout.Table) error {
 		next.Version-- // A cluster restart takes the slot of the next version.
 		next.AddClusterRestart(drawID())
-		next.IsLifecyclePaused = true
+		next.IsLifecyclePaused, next.RecoveryID = true, drawID()
 		return nil
 	})
 	if err != nil {
@@ -123,6 +135,7 @@ func (r *Recovery) confirmBranch(ctx context.Context, table layout.Table) (*layo
 func (r *Recovery) spreadBranch(ctx context.Context, base *layout.Table, set *layout.Set, generation uint64) error {
 	next := base.NewSuccessor()
 	next.IsLifecyclePaused = true // The recovery may bring back earlier rules.
+	next.RecoveryID = drawID()
 	next.Branches = append(slices.Clip(next.Branches), layout.Branch{Generation: generation, ID: drawID(), FirstVersion: next.Version, NodeCount: r.tables.peers.countKnownNodes()})
 	next.IsTentative = len(base.Branches) > 0 // Every table of any incarnation descends from one without a branch.
 	encoded, err := encodeTable(next)

@@ -96,7 +96,9 @@ func writeETag(writer http.ResponseWriter, request *http.Request, etag string) {
 func (s *Store) serveObject(writer http.ResponseWriter, request *http.Request, bucket, key string) {
 	switch request.Method {
 	case http.MethodPut:
-		if object, isValid := s.readContent(writer, request); isValid {
+		if objects, _ := s.getSnapshot(bucket); request.Header.Get("If-None-Match") == "*" && objects.Has(Object{Key: key}) {
+			WriteError(writer, http.StatusPreconditionFailed, "PreconditionFailed")
+		} else if object, isValid := s.readContent(writer, request); isValid {
 			object.Key = key
 			writeETag(writer, request, s.PutObject(bucket, object).ETag)
 		}
