@@ -229,7 +229,7 @@ func (w *Write) resolveRefusedCommit(ctx context.Context, refusal error) error {
 		return nil // An object would also need a commit or a reproposal that has counted its shards (I1).
 	case version.Counter <= counter:
 	case !record.IsRewriteCounter(version.Counter):
-		hasLost = w.hasReplacedSource(ctx, version)
+		hasLost = w.hasReplacedSource(ctx, version, w.request.source)
 	case current.Record.Kind == record.KindObject:
 		// No version with other content is ever confirmed between a rewrite and the write that stored its content.
 		contentCounter, err := w.client.ReadContentCounter(ctx, w.target.Key, current)
@@ -246,12 +246,12 @@ func (w *Write) resolveRefusedCommit(ctx context.Context, refusal error) error {
 	return rejectionError{cmp.Or(w.target.evaluateCondition(&current.Record), ErrConditionConflict)}
 }
 
-// hasReplacedSource reports whether successor, which is confirmed and has an even counter, was promised over the source of this write.
-func (w *Write) hasReplacedSource(ctx context.Context, successor record.Version) bool {
+// hasReplacedSource reports whether successor, which is confirmed and has an even counter, was promised over source, which is that of this write.
+func (w *Write) hasReplacedSource(ctx context.Context, successor, source record.Version) bool {
 	inspected, err := w.inspectKey(ctx, record.Promise{}, record.Version{})
-	if err != nil || !slices.Contains(inspected.promises, record.Promise{Counter: successor.Counter, WriteID: w.request.source.WriteID}) {
+	if err != nil || !slices.Contains(inspected.promises, record.Promise{Counter: successor.Counter, WriteID: source.WriteID}) {
 		return false
-	} else if w.request.source.Counter != 0 {
+	} else if source.Counter != 0 {
 		return true
 	}
 	// A key that was absent for both may have had this write in between, and a delete that has been purged. Every disk

@@ -33,7 +33,7 @@ type keyLock struct {
 }
 
 func (c *Client) newKeyLock(set layout.SetIndex, key record.Key) *keyLock {
-	return &keyLock{client: c, set: set, key: key, requestID: newRequestID()}
+	return &keyLock{client: c, set: set, key: key, requestID: NewRequestID()}
 }
 
 // request sends diskapi.LockJoin or diskapi.LockWait, updates isHeld, and returns diskapi.LockKeyReply.GrantedCounter.

@@ -73,7 +73,7 @@ func (s *Succession) GetSetClockMillis() int64 { return s.write.GetSetClockMilli
 
 // NewTarget returns the target of a write of key that commits under Counter, and only after the promise. key must be in the set of the source.
 func (s *Succession) NewTarget(key record.Key) Target {
-	return Target{Set: s.Source.Set, Key: key, BucketGeneration: s.write.target.BucketGeneration, succession: s}
+	return Target{Set: s.Source.Set, Key: key, BucketGeneration: s.write.target.BucketGeneration, FindGeneration: s.write.target.FindGeneration, succession: s}
 }
 
 // run reports whether the write may commit. If not, and without an error, it may try another counter.

@@ -83,6 +83,9 @@ func (s *Store) SetSetting(ctx context.Context, name string, kind SettingKind, v
 	if len(value) > MaxSettingSize {
 		return fmt.Errorf("setting %d of bucket %q has %d bytes; the limit is %d", kind, name, len(value), MaxSettingSize)
 	}
+	if err := registerChange(ctx, s.newClientCheck(name)); err != nil {
+		return err
+	}
 	check := s.client.NewClientCheck(quorum.Target{Set: s.locateName(name), Key: newNamePrefix(settingTag, name)})
 	for range maxSettingAttemptCount {
 		latest, err := s.readExisting(ctx, name)

@@ -22,6 +22,8 @@ const (
 	proposalTag = "p"
 	// settingTag names the check that orders changes of settings. Nothing is stored under it.
 	settingTag = "s"
+	// versioningTag names the check that orders removals of the version "null" against the enabling. Nothing is stored under it.
+	versioningTag = "v"
 	// A value has settingsFormat only if its bucket has settings, which then follow the slotValue.
 	valueFormat, settingsFormat = 1, 2
 	// slotSuffixSize is the length of the separator and the slot number.

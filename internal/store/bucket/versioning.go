@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/record"
+	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/system/timing"
 )
 
@@ -41,6 +43,9 @@ func (b Bucket) listRecordBuckets() []record.BucketID {
 // The unversioned generation is fenced in every set before the versioned one is decided, so no write that keeps no
 // lineage commits after one that does. The bucket's requests wait in between, as they do during a deletion.
 func (s *Store) EnableVersioning(ctx context.Context, name string, readClock func(context.Context) (time.Time, error)) error {
+	if err := registerChange(ctx, s.newClientCheck(name)); err != nil {
+		return err
+	}
 	for range maxSettingAttemptCount {
 		latest, err := s.readExisting(ctx, name)
 		if err != nil {
@@ -72,6 +77,10 @@ func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock fun
 	if err := s.writeFences(ctx, enabling.bucket, nil); err != nil {
 		return err
 	}
+	// The enabling counts as beginning now, after every write that has the version "null" (ConfirmVersioning).
+	if err := s.newVersioningCheck(enabling.bucket.Name).Confirm(liveness.NewContext(ctx, nil)); err != nil {
+		return err
+	}
 	now, err := readClock(ctx)
 	if err != nil {
 		return err
@@ -83,4 +92,19 @@ func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock fun
 		return ctx.Err()
 	}
 	return err
+}
+
+func (s *Store) newVersioningCheck(name string) quorum.ClientCheck {
+	return s.client.NewClientCheck(quorum.Target{Set: s.locateName(name), Key: newNamePrefix(versioningTag, name)})
+}
+
+// ConfirmVersioning is for a removal of the version "null" from current, which is versioned. It fails like quorum.ClientCheck.Confirm
+// if versioning may have been enabled after the client gave up, because a later write may then have that version (I10).
+func (s *Store) ConfirmVersioning(ctx context.Context, current Bucket) error {
+	var minAge time.Duration
+	value, _ := s.cache.Load(current.Name)
+	if cached, isCached := value.(cachedBucket); isCached && cached.ID == current.ID && cached.IsVersioned() {
+		minAge = time.Since(cached.versioningReadTime)
+	}
+	return s.newVersioningCheck(current.Name).ConfirmIdle(ctx, minAge)
 }

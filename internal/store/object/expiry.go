@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -95,7 +96,7 @@ func requireExaminedVersion(version record.Version) quorum.Condition {
 // ExpireObject deletes the examined object, or in a versioned bucket replaces it by a marker. An ETag would also match a
 // new upload of the same bytes.
 func (s *Store) ExpireObject(ctx context.Context, current bucket.Bucket, examined Examined) error {
-	_, err := s.deleteFromBucket(ctx, current, examined.Key, requireExaminedVersion(examined.version))
+	_, err := s.deleteFromBucket(ctx, current, examined.Key, 0, requireExaminedVersion(examined.version))
 	return err
 }
 
@@ -105,7 +106,7 @@ func (s *Store) ExpireUpload(ctx context.Context, current bucket.Bucket, examine
 	if err := decider.decideUpload(ctx, uploadDecision{IsAbort: true}); errors.Is(err, ErrNoSuchUpload) {
 		return ErrNotExpired
 	} else if err != nil {
-		return err
+		return markUnknownOutcome(err, decider.mayHaveDecided)
 	}
 	return s.endUpload(ctx, decider.upload)
 }
@@ -153,12 +154,26 @@ func (s *Store) ExpireVersion(ctx context.Context, current bucket.Bucket, examin
 		confirm: func(ctx context.Context) error { return s.confirmHistory(ctx, current, examined, witnesses) },
 	}
 	removal.head.IsRemoval = true
-	// A further step would follow the key to a state that nobody has examined.
-	err := removal.runStep(ctx)
-	if errors.Is(err, ErrVersionIsCurrent) {
-		return ErrNotExpired
+	head, err := removal.readHead(ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	// A further step would follow the key to a state that nobody has examined.
+	if err = removal.runStep(ctx, head); errors.Is(err, ErrVersionIsCurrent) {
+		err = ErrNotExpired
+	}
+	return markUnknownOutcome(err, removal.mayHaveDeleted)
+}
+
+// markUnknownOutcome keeps the error of an expiry that may have deleted something from claiming that it has not.
+func markUnknownOutcome(err error, mayHaveDeleted bool) error {
+	switch {
+	case err == nil || !mayHaveDeleted:
+		return err
+	case errors.Is(err, ErrNotExpired):
+		return fmt.Errorf("%w: an earlier attempt may have taken effect: %v", quorum.ErrNoQuorum, err)
+	}
+	return quorum.JoinCause(quorum.ErrNoQuorum, err)
 }
 
 // confirmHistory fails with ErrNotExpired unless the entry of examined is unchanged, and each of witnesses exists.

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/rpc/rpctest"
-	"shardwalk/internal/store/bucket"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -69,34 +67,4 @@ func TestKnownBugLongPauseOfAGatewayFailsAnUpload(t *testing.T) {
 		t.Fatal("with pauseDuration=10s:", err)
 	}
 	knownbug.ReportOutcome(t, "leads-3", uploadObject(90*time.Second))
-}
-
-// The network holds the prepares of a PUT while new lifecycle rules fence the bucket's generation. The PUT starts over under
-// another request id, and the disks report its own late prepares as a recent write of the key.
-func TestKnownBugDelayedWriteIsOvertakenByItsOwnAttempt(t *testing.T) {
-	t.Parallel()
-	putObject := func(changesRules bool) (violation error) {
-		runDefaultFixture(t, func(f *fixture) {
-			f.put("other", newData(1)) // The gateway then has the bucket in its cache.
-			time.Sleep(time.Minute)
-			f.Network.SetFilter(func(rpctest.Envelope) rpctest.Action { return rpctest.Hold })
-			results := make(chan error, 1)
-			go func() {
-				_, err := f.store.Put(f.newWaitingClientContext(), testBucket, "key", nil, newBody(newData(1)))
-				results <- err
-			}()
-			time.Sleep(time.Second)
-			f.Network.SetFilter(nil)
-			if changesRules {
-				f.check(f.newGateway(Options{}).options.Buckets.SetSetting(f.Context(), testBucket, bucket.SettingLifecycle, "rules"))
-			}
-			f.Network.ReleaseHeld()
-			violation = <-results
-		})
-		return violation
-	}
-	if err := putObject(false); err != nil {
-		t.Fatal("with changesRules=false:", err)
-	}
-	knownbug.ReportOutcome(t, "own-attempt", putObject(true))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
-	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
@@ -47,25 +46,20 @@ type Removal struct {
 //
 // Until a removal has succeeded, its version can disappear and return.
 func (s *Store) RemoveVersion(ctx context.Context, bucketName, key string, id record.VersionID, options Removal) error {
+	requestID := quorum.NewRequestID()
 	return s.options.Buckets.WithBucket(ctx, bucketName, func(current bucket.Bucket) error {
 		if !current.IsVersioned() {
-			return s.removeUnversioned(ctx, current, key, id, options)
+			return s.removeUnversioned(ctx, current, key, requestID, id, options)
 		}
-		if options.Authorize != nil {
-			if err := options.Authorize(); err != nil {
-				return err
-			}
-		}
-		removal := versionRemoval{store: s, options: options, bucket: current, head: s.locateObject(current, key), id: id}
+		removal := versionRemoval{store: s, options: options, bucket: current, head: s.bindRequest(s.locateObject(current, key), current, requestID), id: id}
 		removal.head.IsRemoval = true
-		// No id is ever reused, so a removal that its client has abandoned cannot undo a later write (I10).
-		return removal.run(liveness.NewContext(ctx, nil))
+		return removal.run(ctx)
 	})
 }
 
-func (s *Store) removeUnversioned(ctx context.Context, current bucket.Bucket, key string, id record.VersionID, options Removal) error {
+func (s *Store) removeUnversioned(ctx context.Context, current bucket.Bucket, key string, requestID uint64, id record.VersionID, options Removal) error {
 	if id.IsNull() && !options.KeepsCurrent {
-		_, err := s.deleteFromBucket(ctx, current, key, options.Condition)
+		_, err := s.deleteFromBucket(ctx, current, key, requestID, options.Condition)
 		return err
 	}
 	// The read finds out whether versioning has been enabled since the bucket was cached.
@@ -88,16 +82,29 @@ type versionRemoval struct {
 	// entryVersion is then the only record of the entry that the removal deletes.
 	confirm      func(context.Context) error
 	entryVersion record.Version
+	// mayHaveDeleted is set once a deletion of the entry may have reached a disk.
+	mayHaveDeleted bool
 
 	deadline      time.Time
 	reencodeCount int
 }
 
 func (r *versionRemoval) run(ctx context.Context) error {
-	if r.options.Condition == nil {
-		return r.runSteps(ctx)
+	// The read precedes every refusal, because it finds out whether the cached bucket is still valid.
+	head, err := r.readHead(ctx)
+	if err == nil && r.options.Authorize != nil {
+		err = r.options.Authorize()
 	}
-	version, err := r.readVersionRecord(ctx)
+	// Every write before the enabling has the id "null". No other id is reused, so its removal cannot undo a later write (I10).
+	if err == nil && r.id.IsNull() {
+		err = r.store.options.Buckets.ConfirmVersioning(ctx, r.bucket)
+	}
+	if err != nil {
+		return err
+	} else if r.options.Condition == nil {
+		return r.runSteps(ctx, head)
+	}
+	version, err := r.readVersionRecord(ctx, head)
 	if err != nil {
 		return err
 	}
@@ -107,12 +114,12 @@ func (r *versionRemoval) run(ctx context.Context) error {
 		return refusal
 	}
 	// The absence of a version counts as its removal, and may be due to an unfinished one, after which it can still return.
-	return cmp.Or(r.runSteps(ctx), refusal)
+	return cmp.Or(r.runSteps(ctx, head), refusal)
 }
 
-func (r *versionRemoval) runSteps(ctx context.Context) error {
+func (r *versionRemoval) runSteps(ctx context.Context, head *record.Record) error {
 	for r.deadline = time.Now().Add(removalTimeout); ; {
-		err := r.runStep(ctx)
+		err := r.runStep(ctx, head)
 		isFull := errors.Is(err, diskapi.ErrFull)
 		if !isFull && !errors.Is(err, errStepOutdated) && !errors.Is(err, quorum.ErrSourceChanged) && !errors.Is(err, quorum.ErrOvertaken) {
 			return err
@@ -120,15 +127,26 @@ func (r *versionRemoval) runSteps(ctx context.Context) error {
 		if time.Now().After(r.deadline) || isFull && !timing.Sleep(ctx, removalSpaceBackoff) {
 			return fmt.Errorf("%w: removal of version %v of %v: %w", quorum.ErrNoQuorum, r.id, r.head.Key, err)
 		}
+		if head, err = r.readHead(ctx); err != nil {
+			return err
+		}
 	}
 }
 
-// readVersionRecord returns the head or the entry of the version.
-func (r *versionRemoval) readVersionRecord(ctx context.Context) (*record.Record, error) {
+func (r *versionRemoval) readHead(ctx context.Context) (*record.Record, error) {
 	stored, err := r.store.readRecord(ctx, r.head, diskapi.DetailRecord)
-	if err == nil && !r.isRemovedVersion(&stored.Record) {
-		stored, err = r.store.readRecord(ctx, locateEntry(r.head, r.id), diskapi.DetailRecord)
+	if err != nil {
+		return nil, err
 	}
+	return &stored.Record, nil
+}
+
+// readVersionRecord returns head or the entry of the version.
+func (r *versionRemoval) readVersionRecord(ctx context.Context, head *record.Record) (*record.Record, error) {
+	if r.isRemovedVersion(head) {
+		return head, nil
+	}
+	stored, err := r.store.readRecord(ctx, locateEntry(r.head, r.id), diskapi.DetailRecord)
 	if err != nil {
 		return nil, err
 	}
@@ -140,14 +158,10 @@ func (r *versionRemoval) isRemovedVersion(head *record.Record) bool {
 }
 
 // runStep returns nil once the version is gone for good, and errStepOutdated if it needs another step.
-func (r *versionRemoval) runStep(ctx context.Context) error {
-	head, err := r.store.readRecord(ctx, r.head, diskapi.DetailRecord)
-	if err != nil {
-		return err
-	}
-	isLive := head.Record.Kind == record.KindObject
-	if isLive && !r.isRemovedVersion(&head.Record) {
-		return r.removeEntry(ctx, &head.Record)
+func (r *versionRemoval) runStep(ctx context.Context, head *record.Record) error {
+	isLive := head.Kind == record.KindObject
+	if isLive && !r.isRemovedVersion(head) {
+		return r.removeEntry(ctx, head)
 	}
 	expected, err := r.findSuccessor(ctx, isLive)
 	if err != nil {
@@ -180,6 +194,7 @@ func (r *versionRemoval) removeEntry(ctx context.Context, head *record.Record) e
 	if err != nil {
 		return err
 	}
+	r.mayHaveDeleted = true
 	// Another removal may have chosen the entry for its promotion. It had its promise before that.
 	settled, err := client.SettleKey(ctx, r.head)
 	if err != nil || settled.Record.Version == head.Version {
@@ -297,6 +312,7 @@ func (r *versionRemoval) deleteEntryUnderPromise(ctx context.Context, succession
 	if !isLive && next.replacesVersion() {
 		return nil
 	}
+	r.mayHaveDeleted = true
 	return r.store.writeTombstone(ctx, succession.NewTarget(entryKey))
 }
 

@@ -30,9 +30,20 @@ func (s *Store) EnableVersioning(ctx context.Context, bucketName string) error {
 	})
 }
 
+// bindRequest returns target for a write of one client request, which outlives the generation of current. requestID is
+// zero for an expiry, which must end with that generation (I28).
+func (s *Store) bindRequest(target quorum.Target, current bucket.Bucket, requestID uint64) quorum.Target {
+	if target.RequestID = requestID; requestID != 0 {
+		target.FindGeneration = func(ctx context.Context, generation uint64) uint64 {
+			return s.options.Buckets.FindEquivalentGeneration(ctx, current, generation)
+		}
+	}
+	return target
+}
+
 // locateWrite returns the target of a write that replaces the object of key. condition may be nil.
-func (s *Store) locateWrite(current bucket.Bucket, key string, condition quorum.Condition) quorum.Target {
-	target := s.locateObject(current, key)
+func (s *Store) locateWrite(current bucket.Bucket, key string, requestID uint64, condition quorum.Condition) quorum.Target {
+	target := s.bindRequest(s.locateObject(current, key), current, requestID)
 	target.Condition = condition
 	if enabledMillis := current.GetVersioningMillis(); enabledMillis != 0 {
 		head := target
