@@ -240,8 +240,25 @@ func (c *Client) fetchHeader(ctx context.Context, request Request) (http.Header,
 	if err != nil {
 		return nil, err
 	}
-	closeBody(response)
-	return response.Header, nil
+	defer closeBody(response)
+	if response.Body == http.NoBody {
+		return response.Header, nil
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	if err != nil {
+		return nil, fmt.Errorf("read response body: %w", err)
+	}
+	return response.Header, checkErrorDocument(response, body)
+}
+
+// checkErrorDocument finds the failure of a request whose status line has said 200, as copies and completions can have.
+func checkErrorDocument(response *http.Response, body []byte) error {
+	if getRootName(body) != "Error" {
+		return nil
+	}
+	responseError := parseError(response, body)
+	responseError.StatusCode = http.StatusInternalServerError
+	return responseError
 }
 
 // exchangeXML sends input, unless it is nil, decodes the response into output, and returns its header.
@@ -264,11 +281,8 @@ func (c *Client) exchangeXML(ctx context.Context, request Request, input, output
 	if err != nil {
 		return nil, err
 	}
-	// Copies and completions can fail after the status line has said 200.
-	if getRootName(body) == "Error" {
-		responseError := parseError(response, body)
-		responseError.StatusCode = http.StatusInternalServerError
-		return nil, responseError
+	if err := checkErrorDocument(response, body); err != nil {
+		return nil, err
 	}
 	return response.Header, decodeXML(body, output)
 }

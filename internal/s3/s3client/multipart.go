@@ -66,7 +66,7 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 	}{Parts: parts}
 	var output struct{ ETag string }
 	header, err := c.exchangeXML(ctx, request, input, &output)
-	return strings.Trim(output.ETag, `"`), header, err
+	return c.requireETag(strings.Trim(output.ETag, `"`), header, err)
 }
 
 // AbortMultipartUpload discards an upload and its parts.

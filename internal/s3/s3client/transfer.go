@@ -2,6 +2,7 @@ package s3client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -27,11 +28,19 @@ func (u Upload) BuildPartRequest(partNumber int) Request {
 func (c *Client) Write(ctx context.Context, request Request) (etag string, header http.Header, err error) {
 	if request.Header[copySourceHeader] == nil {
 		header, err = c.fetchHeader(ctx, request)
-		return getETag(header), header, err
+		return c.requireETag(getETag(header), header, err)
 	}
 	var output struct{ ETag string }
 	header, err = c.exchangeXML(ctx, request, nil, &output)
-	return strings.Trim(output.ETag, `"`), header, err
+	return c.requireETag(strings.Trim(output.ETag, `"`), header, err)
+}
+
+// requireETag passes on the result of a write, which has failed without an ETag: a proxy or another web server may answer 200 to anything.
+func (c *Client) requireETag(etag string, header http.Header, err error) (string, http.Header, error) {
+	if err == nil && etag == "" {
+		err = fmt.Errorf("%w: %s has acknowledged a write without an ETag", ErrMalformedResponse, c.Endpoint())
+	}
+	return etag, header, err
 }
 
 // OpenUpload is an upload that has been neither completed nor aborted.
