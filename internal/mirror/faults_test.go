@@ -105,6 +105,10 @@ func (s faultySystem) SyncAll(descriptor int) error {
 	return s.run("sync", "", func() error { return s.System.SyncAll(descriptor) })
 }
 
+func (s faultySystem) SyncFile(descriptor int) error {
+	return s.run("fsync", "", func() error { return s.System.SyncFile(descriptor) })
+}
+
 type sendFunc = func() (*http.Response, error)
 
 // flipLastByte damages a body.

@@ -104,6 +104,10 @@ type unsyncedSystem struct{ directory.System }
 
 func (unsyncedSystem) SyncAll(int) error { return nil }
 
+func (unsyncedSystem) SyncFile(int) error { return nil }
+
+func (unsyncedSystem) FlushWrites(int) bool { return true }
+
 func (f *fixture) newSide(name string, isDirectory bool) *testSide {
 	if isDirectory {
 		path := filepath.Join(f.TempDir(), name)

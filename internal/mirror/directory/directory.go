@@ -26,6 +26,9 @@ const OwnName = ".shardwalk"
 // absent is the descriptor of a top directory that does not exist.
 const absent = -1
 
+// privateMode is that of the directories that hold the names or the content of other files.
+const privateMode = 0o700
+
 // Directory implements storage.Destination, whose writes need Prepare.
 type Directory struct {
 	// SkipsTree, if set, selects directories that a listing need not enter. Their names end in a slash.
@@ -48,6 +51,8 @@ type Directory struct {
 	syncErr error
 	// foldsNames means that the file system takes names of another case or normalization form for the same.
 	foldsNames bool
+	// syncsEachFile is set for a destination on which SyncAll may do nothing.
+	syncsEachFile bool
 }
 
 // Open returns the directory at path, which need not exist. The caller closes it.
@@ -193,7 +198,7 @@ func (d *Directory) OpenOwn(creates bool) (*os.Root, error) {
 				return nil, err
 			}
 		}
-		if err := d.system.MakeDirectory(d.top, OwnName, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := d.system.MakeDirectory(d.top, OwnName, privateMode); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, d.wrapError("create", OwnName, err)
 		}
 	}

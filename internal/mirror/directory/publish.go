@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -45,7 +44,7 @@ func (d *Directory) Publish(copies []*storage.Written) error {
 			d.removeStaged(written.StagedID)
 		}
 	}
-	return nil
+	return d.syncPublished(copies)
 }
 
 // Discard implements storage.Destination.
@@ -90,7 +89,7 @@ func (d *Directory) getNewMode(name string) uint32 {
 		_ = d.Peer.withParent("stat", name, func(parent int, base string) error { return d.system.Stat(parent, base, &stat) })
 	}
 	if !hasType(&stat, unix.S_IFDIR) {
-		return 0o700
+		return privateMode
 	}
 	return uint32(getPermissions(&stat)) | 0o700
 }
@@ -126,16 +125,6 @@ func (d *Directory) renameStaged(parent int, written *storage.Written) error {
 	return nil
 }
 
-// Sync implements storage.Destination. It avoids needless calls, because each also waits for the writes of other programs.
-func (d *Directory) Sync() error {
-	d.syncMutex.Lock()
-	defer d.syncMutex.Unlock()
-	if d.syncErr == nil && !d.isSynced.Swap(true) {
-		d.syncErr = d.wrapError("sync", "", d.system.SyncAll(d.top))
-	}
-	return cmp.Or(d.syncErr, d.checkTop())
-}
-
 // Delete implements storage.Destination. It removes a symbolic link, not its target.
 func (d *Directory) Delete(_ context.Context, name string) error {
 	if err := d.checkTop(); err != nil {
@@ -146,7 +135,13 @@ func (d *Directory) Delete(_ context.Context, name string) error {
 	if strings.HasSuffix(name, "/") {
 		flags = unix.AT_REMOVEDIR
 	}
-	switch err := d.withParent("delete", name, func(parent int, base string) error { return d.system.Unlink(parent, base, flags) }); {
+	remove := func(parent int, base string) error {
+		if err := d.system.Unlink(parent, base, flags); err != nil || !d.syncsEachFile {
+			return err
+		}
+		return ignoreUnsupportedSync(d.system.SyncFile(parent))
+	}
+	switch err := d.withParent("delete", name, remove); {
 	case errors.Is(err, storage.ErrNotFound):
 		return nil
 	case errors.Is(err, fs.ErrExist) || errors.Is(err, unix.EISDIR): // ENOTEMPTY matches ErrExist.

@@ -16,8 +16,13 @@ import (
 	"shardwalk/internal/mirror/storage"
 )
 
-// clockTolerance covers the coarsest timestamps, and a write that has set the time but is still in progress.
-const clockTolerance = 2 * time.Second
+const (
+	// clockTolerance covers the coarsest timestamps.
+	clockTolerance = 2 * time.Second
+	// A write call sets the times when it starts. It transfers at most maxWriteBytes, usually above minWriteBytesPerSecond.
+	maxWriteBytes          = 2 << 30
+	minWriteBytesPerSecond = 4 << 20
+)
 
 func hasType(stat *unix.Stat_t, fileType int) bool { return int(stat.Mode)&unix.S_IFMT == fileType }
 
@@ -40,7 +45,7 @@ func describeFile(name string, stat *unix.Stat_t) storage.Info {
 	}
 	return storage.Info{
 		Object:      storage.Object{Name: name, Size: stat.Size, ETag: string(appendETag(nil, stat)), ModifiedMillis: getModifiedMillis(stat)},
-		Permissions: getPermissions(stat), IsSettled: time.Since(time.Unix(stat.Ctim.Unix())) > clockTolerance,
+		Permissions: getPermissions(stat),
 	}
 }
 
@@ -100,12 +105,25 @@ func (d *Directory) Open(ctx context.Context, object storage.Object, offset, len
 	if err != nil {
 		return nil, storage.Info{}, err
 	}
-	info, err := reader.checkVersion()
+	var stat unix.Stat_t
+	err = reader.checkVersion(&stat)
+	if err == nil && d.syncsEachFile { // A comparison may accept this file in place of a copy.
+		err = d.wrapError("sync", object.Name, d.system.SyncFile(reader.descriptor))
+	}
 	if err != nil {
 		_ = reader.Close() // It is read-only.
-		return nil, info, err
+		return nil, storage.Info{}, err
 	}
+	info := describeFile(object.Name, &stat)
+	info.IsSettled = d.settleFile(reader.descriptor, &stat)
 	return reader, info, nil
+}
+
+// settleFile reports whether every write that a read from now on may miss gives the file another ETag. A recent change
+// may be a write in progress, for which FlushWrites would wait, or which it cannot detect, as with direct I/O.
+func (d *Directory) settleFile(descriptor int, stat *unix.Stat_t) bool {
+	writeDuration := time.Duration(min(stat.Size, maxWriteBytes)) * time.Second / minWriteBytesPerSecond
+	return time.Since(time.Unix(stat.Ctim.Unix())) > clockTolerance+writeDuration && d.system.FlushWrites(descriptor)
 }
 
 type fileReader struct {
@@ -119,16 +137,13 @@ type fileReader struct {
 	offset, end int64
 }
 
-func (r *fileReader) checkVersion() (storage.Info, error) {
-	var stat unix.Stat_t
-	if err := r.directory.system.StatOpen(r.descriptor, &stat); err != nil {
-		return storage.Info{}, r.directory.wrapError("stat", r.object.Name, err)
+func (r *fileReader) checkVersion(stat *unix.Stat_t) error {
+	if err := r.directory.system.StatOpen(r.descriptor, stat); err != nil {
+		return r.directory.wrapError("stat", r.object.Name, err)
+	} else if describeFile(r.object.Name, stat).Object != r.object {
+		return storage.ErrChanged
 	}
-	info := describeFile(r.object.Name, &stat)
-	if info.Object != r.object {
-		return info, storage.ErrChanged
-	}
-	return info, nil
+	return nil
 }
 
 func (r *fileReader) Read(buffer []byte) (int, error) {
@@ -147,7 +162,7 @@ func (r *fileReader) Read(buffer []byte) (int, error) {
 		return 0, r.directory.wrapError("read", r.object.Name, err)
 	}
 	if byteCount == 0 || r.offset+int64(byteCount) == r.end {
-		if _, err := r.checkVersion(); err != nil {
+		if err := r.checkVersion(new(unix.Stat_t)); err != nil {
 			return 0, err
 		} else if byteCount == 0 {
 			return 0, r.directory.wrapError("read", r.object.Name, io.ErrUnexpectedEOF)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"strconv"
 	"strings"
@@ -26,9 +27,18 @@ var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) 
 
 // Prepare discards what an earlier sync has staged, and allows writes. own is from OpenOwn, and the caller holds its lock.
 func (d *Directory) Prepare(own *os.Root) error {
-	if err := own.RemoveAll(stagingName); err != nil {
+	// Earlier releases created a readable directory. Its set-group-ID bit gives the files their group.
+	if info, err := own.Stat("."); err != nil {
+		return err
+	} else if info.Mode().Perm()&^privateMode != 0 {
+		if err := own.Chmod(".", info.Mode()&^(fs.ModePerm&^privateMode)); err != nil && !isRefusedAttribute(err) {
+			return err
+		}
+	}
+	if err := cmp.Or(own.RemoveAll(stagingName), own.Mkdir(stagingName, privateMode)); err != nil {
 		return err
 	}
+	d.syncsEachFile = !d.system.IsLocal(d.top)
 	for index := range stageCount {
 		stage, err := d.makePath(OwnName + "/" + stagingName + "/" + strconv.Itoa(index) + "/")
 		if err != nil {
@@ -149,11 +159,22 @@ func (f *stagedFile) closeDescriptor() error {
 // Complete gives the file the time of its source.
 func (f *stagedFile) Complete(context.Context) (storage.Written, error) {
 	d := f.directory
+	if d.syncsEachFile {
+		if err := d.system.SyncFile(f.descriptor); err != nil {
+			return storage.Written{}, d.wrapError("sync", f.source.Name, err)
+		}
+	}
 	if err := f.closeDescriptor(); err != nil {
 		return storage.Written{}, d.wrapError("write", f.source.Name, err)
 	}
-	stage, base := d.locateStaged(f.id)
-	err := d.system.SetTime(stage, base, unix.NsecToTimespec(time.UnixMilli(max(f.source.ModifiedMillis, 0)).UnixNano()))
+	modifiedTime := time.UnixMilli(f.source.ModifiedMillis)
+	if modifiedTime.IsZero() { // The store has sent none.
+		modifiedTime = time.Unix(0, 0)
+	}
+	modified, err := unix.TimeToTimespec(modifiedTime)
+	if stage, base := d.locateStaged(f.id); err == nil {
+		err = d.system.SetTime(stage, base, modified)
+	}
 	if err != nil && !isRefusedAttribute(err) {
 		return storage.Written{}, d.wrapError("set the time of", f.source.Name, err)
 	}

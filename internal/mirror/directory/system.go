@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +26,13 @@ type System interface {
 	// IsLocal reports whether the file system of descriptor is known to stamp every change of a directory with this machine's clock.
 	IsLocal(descriptor int) bool
 	// SyncAll makes the whole file system of descriptor durable.
+	// It may do nothing unless IsLocal: the kernel does not pass it to a FUSE daemon.
 	SyncAll(descriptor int) error
+	// SyncFile makes one file or directory durable.
+	SyncFile(descriptor int) error
+	// FlushWrites waits for the write calls in progress on a file, and write-protects its memory mappings. It reports
+	// whether every later write sets the change time.
+	FlushWrites(descriptor int) bool
 }
 
 // Kernel is the real System.
@@ -100,4 +107,16 @@ func (kernel) Rename(oldDirectory int, oldName string, newDirectory int, newName
 
 func (kernel) Unlink(directory int, name string, flags int) error {
 	return retryInterrupted(func() error { return unix.Unlinkat(directory, name, flags) })
+}
+
+func (kernel) SyncFile(descriptor int) error {
+	return retryInterrupted(func() error { return unix.Fsync(descriptor) })
+}
+
+// ignoreUnsupportedSync drops the error of a file system that has no sync for a descriptor, as one that is never written.
+func ignoreUnsupportedSync(err error) error {
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }

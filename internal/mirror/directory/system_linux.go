@@ -6,13 +6,35 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const zfsMagic = 0x2fc12fc1
+
+var localTypes = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, zfsMagic}
+
 func (kernel) SyncAll(descriptor int) error {
 	return retryInterrupted(func() error { return unix.Syncfs(descriptor) })
 }
 
-func (kernel) IsLocal(descriptor int) bool {
-	const zfsMagic = 0x2fc12fc1
+// getFileSystemType returns zero after a failure.
+func getFileSystemType(descriptor int) uint32 {
 	var stat unix.Statfs_t
-	localTypes := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, zfsMagic}
-	return unix.Fstatfs(descriptor, &stat) == nil && slices.Contains(localTypes, uint32(stat.Type))
+	_ = unix.Fstatfs(descriptor, &stat)
+	return uint32(stat.Type)
+}
+
+func (kernel) IsLocal(descriptor int) bool {
+	return slices.Contains(localTypes, getFileSystemType(descriptor))
+}
+
+func (k kernel) FlushWrites(descriptor int) bool {
+	// A buffered write holds the inode's lock, which this seek takes on ext4 and Btrfs. On XFS every read takes it.
+	_, _ = unix.Seek(descriptor, 0, unix.SEEK_DATA)
+	// A store to a mapped page sets the times only if the page is write-protected, which its writeback causes.
+	switch fileSystemType := getFileSystemType(descriptor); {
+	case fileSystemType == unix.TMPFS_MAGIC || fileSystemType == unix.RAMFS_MAGIC: // They have no writeback.
+		return false
+	case slices.Contains(localTypes, fileSystemType): // Unlike an fsync, this sends no cache flush to the drive.
+		return retryInterrupted(func() error { return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) }) == nil
+	default: // A stacked file system passes only an fsync to the file that has the pages.
+		return ignoreUnsupportedSync(k.SyncFile(descriptor)) == nil
+	}
 }

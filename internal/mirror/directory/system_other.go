@@ -7,3 +7,7 @@ import "golang.org/x/sys/unix"
 func (kernel) SyncAll(int) error { return unix.Sync() }
 
 func (kernel) IsLocal(int) bool { return false }
+
+func (k kernel) FlushWrites(descriptor int) bool {
+	return ignoreUnsupportedSync(k.SyncFile(descriptor)) == nil
+}

@@ -48,7 +48,7 @@ type Info struct {
 	Checksum *Checksum
 	// CompositeChecksum, unless it is nil, is the hash of the hashes of the object's original parts.
 	CompositeChecksum *Checksum
-	// IsSettled means that the object was old enough for any later write to get another time.
+	// IsSettled means that any write that this read may miss gives the object another time. For a file, only Open sets it.
 	IsSettled bool
 }
 

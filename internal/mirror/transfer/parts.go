@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,8 @@ type partCopy struct {
 	upload storage.Upload
 	// composite, unless it is nil, is the checksum that the parts' hashes must give.
 	composite *storage.Checksum
+	// isUnsettled is set if the read of any part was not settled.
+	isUnsettled *atomic.Bool
 }
 
 // copyInParts takes the part count of the object's ETag, which is zero for a plain one.
@@ -49,12 +52,14 @@ func (c *Copier) copyInParts(ctx context.Context, object storage.Object, partCou
 	if err != nil {
 		return Result{}, err
 	}
-	result, attempt := Result{IsSettled: info.IsSettled}, partCopy{Copier: c, object: object, upload: upload}
+	attempt := partCopy{Copier: c, object: object, upload: upload, isUnsettled: new(atomic.Bool)}
 	if expected := getExpectedSum(info); c.destination.IsDirectory() && expected != nil {
 		_, err = attempt.downloadRanges(ctx, storage.Part{Size: object.Size}, expected)
 	} else {
 		err = attempt.copyParts(ctx, info, partCount)
 	}
+	// The copy of a bucket's object has the headers of info.
+	result := Result{IsSettled: (info.IsSettled || c.source.IsDirectory()) && !attempt.isUnsettled.Load()}
 	if err == nil {
 		result.Written, err = Fetch(ctx, c.retrier, func() (storage.Written, error) { return upload.Complete(ctx) })
 	}
@@ -143,7 +148,8 @@ func (p partCopy) copyPart(ctx context.Context, part storage.Part) (sum []byte, 
 	if p.destination.IsDirectory() {
 		write = p.downloadPart
 	}
-	err = p.streamPart(ctx, p.object, part, func(_ storage.Info, reader *checkedReader, body storage.Body) (err error) {
+	err = p.streamPart(ctx, p.object, part, func(info storage.Info, reader *checkedReader, body storage.Body) (err error) {
+		p.isUnsettled.CompareAndSwap(false, !info.IsSettled)
 		sum, err = write(ctx, part, reader, body)
 		return err
 	})
@@ -198,7 +204,7 @@ func (p partCopy) downloadRanges(ctx context.Context, part storage.Part, expecte
 	if p.composite != nil {
 		reader.hash = p.composite.NewHash()
 	}
-	unhashed := partCopy{Copier: p.Copier, object: p.object, upload: p.upload}
+	unhashed := partCopy{Copier: p.Copier, object: p.object, upload: p.upload, isUnsettled: p.isUnsettled}
 	group.Go(func() error {
 		for index, startedCount := 0, 0; index < len(ranges); index++ {
 			for ; startedCount < min(index+rangeWindow, len(ranges)); startedCount++ {
