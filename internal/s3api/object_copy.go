@@ -47,7 +47,7 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	header := r.http.Header.Get(copySourceHeader)
 	escapedPath, versionID, hasVersion := strings.Cut(header, "?versionId=")
 	withPlus, isValid := parseCopySource(escapedPath)
-	if !isValid || hasVersion && versionID == "" {
+	if !isValid {
 		return withPlus, newArgumentError("x-amz-copy-source", header, "x-amz-copy-source must be a percent-encoded bucket/key, with an optional ?versionId=ID, not %.200q.", header)
 	}
 	// An unescaped "+" is a space from s5cmd and a plus from a path encoder. Guessing
@@ -59,7 +59,7 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	} else if !permissions.Allows(withPlus.bucket, withPlus.key, sigv4.ReadOnly) {
 		withPlus = withSpace
 	}
-	version, versionErr := parseVersionID(versionID)
+	version, versionErr := parseVersionID(versionID, hasVersion)
 	withPlus.version, withSpace.version = version, version
 	err := cmp.Or(r.authorize(withPlus.bucket, withPlus.key, sigv4.ReadOnly), ValidateBucketName(withPlus.bucket), validateObjectName(withPlus.key), versionErr)
 	if err != nil || withPlus == withSpace {

@@ -78,14 +78,36 @@ type deleteRequest struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
 	Objects []deleteTarget `xml:"Object"`
+	Unknown xml.Name       `xml:",any"`
+}
+
+// leafElement is an element that must contain only text. A string would silently omit its Child.
+type leafElement struct {
+	Text  string   `xml:",chardata"`
+	Child xml.Name `xml:",any"`
+}
+
+// getSingleText returns the text of the elements with name, of which there may be at most one.
+func getSingleText(name string, elements []leafElement) (string, error) {
+	switch {
+	case len(elements) == 0:
+		return "", nil
+	case len(elements) > 1:
+		return "", newMalformedXML("an Object has %d elements %s; expected 1", len(elements), name)
+	case elements[0].Child.Local != "":
+		return "", newMalformedXML("a %s contains the element %.40q; expected text, with &lt; for <", name, elements[0].Child.Local)
+	}
+	return elements[0].Text, nil
 }
 
 type deleteTarget struct {
-	Key       string
-	VersionID string `xml:"VersionId"`
+	// Key and VersionID are the texts of KeyElements and VersionElements.
+	Key, VersionID  string        `xml:"-"`
+	KeyElements     []leafElement `xml:"Key"`
+	VersionElements []leafElement `xml:"VersionId"`
 	// The following fields make the delete conditional. ETags has the values of If-Match.
 	ETags                  []string `xml:"ETag"`
-	LastModifiedTime, Size string
+	LastModifiedTime, Size *string
 	// Unknown names any other element, which may be a misspelled condition.
 	Unknown xml.Name `xml:",any"`
 
@@ -122,8 +144,20 @@ type deleteOutcome struct {
 
 // parseDeleteDocument is parseDocument, except that it keeps the raw carriage returns of keys. XML turns them into line feeds.
 func parseDeleteDocument(content []byte, document *deleteRequest) error {
-	if err := parseDocument(content, document); err != nil || !bytes.ContainsRune(content, '\r') {
+	if err := parseDocument(content, document); err != nil {
 		return err
+	}
+	for index := range document.Objects {
+		target := &document.Objects[index]
+		var keyErr, versionErr error
+		target.Key, keyErr = getSingleText("Key", target.KeyElements)
+		target.VersionID, versionErr = getSingleText("VersionId", target.VersionElements)
+		if err := cmp.Or(keyErr, versionErr); err != nil {
+			return err
+		}
+	}
+	if !bytes.ContainsRune(content, '\r') {
+		return nil
 	}
 	var raw struct {
 		Objects []struct {
@@ -168,8 +202,11 @@ func parseDeleteRequest(content []byte) (*deleteRequest, error) {
 	if len(document.Objects) == 0 || len(document.Objects) > maxDeleteKeyCount {
 		return nil, newMalformedXML("it names %d objects; the valid range is 1 to %d", len(document.Objects), maxDeleteKeyCount)
 	}
+	if document.Unknown.Local != "" {
+		return nil, newMalformedXML("it has the unknown element %.40q; expected Object or Quiet", document.Unknown.Local)
+	}
 	for _, target := range document.Objects {
-		if target.LastModifiedTime != "" || target.Size != "" {
+		if target.LastModifiedTime != nil || target.Size != nil {
 			return nil, newNotImplemented("A delete that is conditional on a time or a size")
 		}
 		if target.Unknown.Local != "" {
@@ -244,7 +281,7 @@ func (h *Handler) deleteConcurrently(r *request, targets []deleteTarget) []error
 	for index := range targets {
 		target := &targets[index]
 		var versionErr error
-		target.version, versionErr = parseVersionID(target.VersionID)
+		target.version, versionErr = parseVersionID(target.VersionID, target.VersionElements != nil)
 		failures[index] = cmp.Or(validateObjectName(target.Key), versionErr, r.authorize(r.bucket, target.Key, sigv4.ReadWriteDelete), target.checkCondition())
 	}
 	for _, indexes := range groupTargetsByKey(targets) {

@@ -73,10 +73,13 @@ func checkVersioningDocument(content []byte) error {
 	return nil
 }
 
-// parseVersionID returns nil for an empty text, which means the current version.
-func parseVersionID(text string) (*record.VersionID, error) {
-	if text == "" {
+// parseVersionID returns nil, which means the current version, unless isPresent is set. It refuses an empty ID, such
+// as an unset variable of a script, as S3 does.
+func parseVersionID(text string, isPresent bool) (*record.VersionID, error) {
+	if !isPresent {
 		return nil, nil
+	} else if text == "" {
+		return nil, newArgumentError(versionIDParameter, "", "The version ID is empty. Omit it for the current version.")
 	}
 	id, isValid := record.ParseVersionID(text)
 	if !isValid {
@@ -85,11 +88,10 @@ func parseVersionID(text string) (*record.VersionID, error) {
 	return &id, nil
 }
 
-// parseVersionParameter sets r.version. It refuses an empty ID, such as an unset variable of a script, as S3 does.
+// parseVersionParameter sets r.version.
 func (r *request) parseVersionParameter() (err error) {
-	if r.version, err = parseVersionID(r.query.Get(versionIDParameter)); err == nil && r.version == nil && r.query.Has(versionIDParameter) {
-		return newArgumentError(versionIDParameter, "", "The version ID is empty. Omit it for the current version.")
-	}
+	values := r.query[versionIDParameter]
+	r.version, err = parseVersionID(strings.Join(values, ","), values != nil) // Several IDs are one invalid ID.
 	return err
 }
 

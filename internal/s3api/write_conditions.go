@@ -13,15 +13,57 @@ import (
 
 // checkWriteConditionHeaders refuses a condition that the write would ignore, and an empty one, such as an unset variable of a script.
 func checkWriteConditionHeaders(selected *operation, header http.Header) error {
+	if selected.isRead() {
+		return nil
+	} else if err := checkSelectingHeaders(header); err != nil {
+		return err
+	}
 	for _, name := range [...]string{"If-Match", "If-None-Match"} {
 		switch values := header[name]; {
-		case values == nil || selected.isRead():
+		case values == nil:
 		case !selected.storesObject() && (selected.name != "DeleteObject" || name != "If-Match"):
 			return newNotImplemented("%s with the header %s", selected.name, strings.ToLower(name))
 		case !slices.ContainsFunc(values, listedETag.MatchString):
 			return newEmptyConditionError(name)
 		case name == "If-None-Match":
-			return checkExcludedETags(values)
+			return checkExcludedETags(name, values)
+		}
+	}
+	return nil
+}
+
+// isSelectingHeader reports whether a header decides if a write takes effect, or what it replaces its object with. Its
+// empty value has no meaning, unlike that of an attribute such as x-amz-tagging, which requests none.
+func isSelectingHeader(name string) bool {
+	switch name {
+	case "If-Modified-Since", "If-Unmodified-Since", "Content-Range", "X-Amz-Write-Offset-Bytes", "X-Amz-Metadata-Directive",
+		"X-Amz-Mp-Object-Size", "X-Amz-Expected-Bucket-Owner", "X-Amz-Source-Expected-Bucket-Owner":
+		return true
+	}
+	return strings.HasPrefix(name, copySourceHeader) || strings.HasPrefix(name, "X-Amz-If-Match-")
+}
+
+// checkSelectingHeaders refuses a value that a write would take for an absent header.
+func checkSelectingHeaders(header http.Header) error {
+	for name, values := range header {
+		if !isSelectingHeader(name) {
+			continue
+		}
+		isETagList, lowerName := strings.HasSuffix(name, "-Match"), strings.ToLower(name)
+		switch _, isDate := parseHeaderTime(header, name); {
+		case isETagList && !slices.ContainsFunc(values, listedETag.MatchString):
+			return newEmptyConditionError(lowerName)
+		case strings.HasSuffix(name, "-If-None-Match"):
+			if err := checkExcludedETags(lowerName, values); err != nil {
+				return err
+			}
+		case isETagList:
+		case slices.Contains(values, ""):
+			return newArgumentError(lowerName, "", "%s is empty. Give it a value, or omit it.", lowerName)
+		case slices.Min(values) != slices.Max(values):
+			return newArgumentError(lowerName, values[0], "%s has %d different values; expected 1.", lowerName, len(values))
+		case strings.HasPrefix(name, copySourceHeader) && strings.HasSuffix(name, "-Since") && !isDate:
+			return newArgumentError(lowerName, values[0], "%s must be a date such as %q, not %.80q.", lowerName, http.TimeFormat, values[0])
 		}
 	}
 	return nil
@@ -32,10 +74,10 @@ var wellFormedETag = regexp.MustCompile(`^(?:\*|(?:W/)?(?:"[^"*]+"|[\w-]+))$`)
 
 // checkExcludedETags refuses an If-None-Match whose wildcard a client has quoted or a shell has expanded. It would
 // match no object, and so let the write replace any.
-func checkExcludedETags(values []string) error {
+func checkExcludedETags(name string, values []string) error {
 	for _, element := range listedETag.FindAllString(strings.Join(values, ","), -1) {
 		if !wellFormedETag.MatchString(element) {
-			return newArgumentError("If-None-Match", element, "If-None-Match has %.80s, which is neither an ETag nor the single character *. Check its quoting.", element)
+			return newArgumentError(name, element, "%s has %.80s, which is neither an ETag nor the single character *. Check its quoting.", name, element)
 		}
 	}
 	return nil
