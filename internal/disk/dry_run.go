@@ -22,7 +22,7 @@ import (
 const dryRunIdleTimeout = 15 * time.Minute
 
 // dryRunMethods are the methods that a dry-run disk serves, besides diskapi.Scan.
-var dryRunMethods = []rpc.MethodID{diskapi.ReadPayload.ID, diskapi.ReadSegment.ID, diskapi.Lookup.ID}
+var dryRunMethods = []rpc.MethodID{diskapi.ReadPayload.ID, diskapi.ReadSegment.ID, diskapi.Lookup.ID, diskapi.ListLinks.ID, diskapi.RetainLinks.ID, diskapi.ReadLinkSources.ID}
 
 // dryRunTable holds a node's dry-run disks by the id of their disk.
 type dryRunTable struct {

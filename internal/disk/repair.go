@@ -39,27 +39,36 @@ func (h *Host) ListMissingPayloads(id layout.DiskID, after record.WriteID, limit
 }
 
 // MarkPayloadMissing lists a record or a prepare as in need of healing, and reports whether the disk still has it and had not listed it.
+// The same batch then lists the writes that have linked its shard files.
 func (h *Host) MarkPayloadMissing(ctx context.Context, id layout.DiskID, key record.Key, writeID record.WriteID) (bool, error) {
 	var isMarked bool
-	err := h.mutateDisk(ctx, id, func(b *batch) error {
-		if prepared, isHeld := b.prepares[writeID]; isHeld {
-			if isMarked = !prepared.lacksSegments; isMarked {
-				b.holdPrepare(prepared.key, writeID, true)
-				b.editState().HasLostState, b.hasRebuiltPrepares = true, false
-			}
-			return nil
-		}
-		current, err := b.getRecord(key)
-		if !holdsWrite(&current, writeID) || err != nil {
+	err := h.mutateDisk(ctx, id, func(b *batch) (err error) {
+		b.linkCheckCount++
+		if isMarked, err = b.markPayloadMissing(key, writeID); !isMarked {
 			return err
 		}
-		wasMissing, err := b.isPayloadMissing(writeID)
-		if isMarked = !wasMissing && err == nil; isMarked {
-			b.addMissingPayload(key, &current)
-		}
-		return err
+		return b.markLinksMissing(writeID)
 	})
 	return err == nil && isMarked, err
+}
+
+func (b *batch) markPayloadMissing(key record.Key, writeID record.WriteID) (isMarked bool, _ error) {
+	if prepared, isHeld := b.prepares[writeID]; isHeld {
+		if !prepared.lacksSegments {
+			b.holdPrepare(prepared.key, writeID, true)
+			b.editState().HasLostState, b.hasRebuiltPrepares = true, false
+		}
+		return !prepared.lacksSegments, nil
+	}
+	current, err := b.getRecord(key)
+	if !holdsWrite(&current, writeID) || err != nil {
+		return false, err
+	}
+	wasMissing, err := b.isPayloadMissing(writeID)
+	if isMarked = !wasMissing && err == nil; isMarked {
+		b.addMissingPayload(key, &current)
+	}
+	return isMarked, err
 }
 
 // IsPayloadMissing reports whether a write is listed as in need of healing.

@@ -16,6 +16,7 @@ type Prefix byte
 // The prefixes, each with the rest of its keys and with its values.
 const (
 	Version1Log Prefix = 'c' // sequence number, in format version 1 only: six totals, and then the changes
+	Link        Prefix = 'l' // write id: the hard links to and from its shard files
 	Payload     Prefix = 'p' // write id: location in the payload log
 	Record      Prefix = 'r' // record key: encoded record
 	Sample      Prefix = 's' // record key: record kind

@@ -313,6 +313,13 @@ func (s *Store) IsReclaimed() bool {
 // NoteMaintenanceStep follows each CollectExpired and FindLeftovers of the disk's maintenance.
 func (s *Store) NoteMaintenanceStep() { s.hasRunMaintenance.Store(true) }
 
+// IsCandidate reports whether the write may have files that the index does not list.
+func (s *Store) IsCandidate(id record.WriteID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.candidates[id] != nil
+}
+
 // CountCandidates returns the number of writes whose files may have to be deleted.
 func (s *Store) CountCandidates() int {
 	s.mutex.Lock()

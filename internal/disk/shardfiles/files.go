@@ -50,11 +50,12 @@ func (s *Store) SyncSegments(id record.WriteID, segments []diskapi.Segment, requ
 		return nil, s.containWriteError(id, err)
 	}
 	var missing []uint32
+	linkable := linkableFiles{}
 	for _, segment := range segments {
 		var isHeld bool
 		var err error
 		if segment.LinkFrom != nil {
-			isHeld, err = s.linkSegment(id, segment)
+			isHeld, err = s.linkSegment(id, segment, linkable)
 		} else if err = s.publishStagedFile(id, segment); err == nil && (s.isCovered(id, segment) || !requiresCoverage && s.getCoveredEnd(id, segment.Index) == 0) {
 			if isHeld, err = s.hasExactSize(id, segment); !isHeld && s.MeasureFile(id, segment.Index) > segment.Size {
 				s.disk.BadSectors.SetUnwritable(diskapi.SegmentID{WriteID: id, Index: segment.Index}, true) // vfs.FS cannot truncate.
@@ -92,11 +93,23 @@ func (s *Store) hasExactSize(id record.WriteID, segment diskapi.Segment) (bool, 
 	return err == nil && info.Size() == segment.Size, drive.IgnoreNotExist(err)
 }
 
-func (s *Store) linkSegment(id record.WriteID, segment diskapi.Segment) (isHeld bool, err error) {
-	// Only a file that a whole payload lists is known to be synced and to have no holes.
-	source, err := s.disk.LookUpReferences(segment.LinkFrom.WriteID)
-	if err != nil || source.IsMissing || len(source.ListUnreferenced([]uint32{segment.LinkFrom.Index})) > 0 {
-		return false, err
+// linkableFiles caches, for each source of one write, the segment indexes that may be linked.
+type linkableFiles map[record.WriteID]map[uint32]bool
+
+func (s *Store) linkSegment(id record.WriteID, segment diskapi.Segment, linkable linkableFiles) (isHeld bool, err error) {
+	if sourceID := segment.LinkFrom.WriteID; linkable[sourceID] == nil {
+		source, err := s.disk.LookUpReferences(sourceID)
+		if err != nil {
+			return false, err
+		}
+		// Only a file that a whole payload lists is known to be synced and to have no holes.
+		linkable[sourceID] = map[uint32]bool{}
+		for _, listed := range source.Segments {
+			linkable[sourceID][listed.Index] = !source.IsMissing
+		}
+	}
+	if !linkable[segment.LinkFrom.WriteID][segment.LinkFrom.Index] {
+		return false, nil
 	}
 	path := s.GetPath(s.generation, id, segment.Index)
 	err = s.fileSystem.Link(s.FindPath(segment.LinkFrom.WriteID, segment.LinkFrom.Index), path)

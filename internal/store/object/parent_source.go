@@ -4,15 +4,73 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
+	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/store/erasure"
 )
 
+// linkSourceSlack is quorum.Round.Slack for the disks beyond a quorum, which alone may have a link if others have lost their index.
+const linkSourceSlack = time.Second
+
 // During a handoff, disk i of the parent has the same shards as disk i of a child. A repair reads it if the child's disk
 // fails. A checksum binds a shard to its write and index, so the state of the parent's disk does not matter.
+// A file that was linked after the switch has another write id on the parent: that of the file that the move has copied.
+
+// setParent makes parent, which may be nil, the second source, and asks the disks of the set which files the write has linked.
+// A write commits only after Q disks have recorded its links, and they prune none during a handoff.
+func (s *shardSource) setParent(ctx context.Context, parent *layout.Set) error {
+	if s.parent = parent; parent == nil || parent.ID > s.set {
+		return nil
+	}
+	cluster, transport := s.store.layout, s.store.client.Transport
+	s.linkSources = map[diskapi.SegmentID]diskapi.SegmentID{}
+	for pending := []record.WriteID{s.stored.Version.WriteID}; len(pending) > 0; {
+		requested := pending
+		round := quorum.Round[diskapi.LinkSourcesReply]{
+			Layout: cluster, Transport: transport, Set: s.set, Operation: "read link sources",
+			Disks: cluster.AllDisks(), Required: cluster.Quorum(), AwaitsAll: true, Slack: linkSourceSlack,
+			Send: func(disk layout.DiskID, done func(*diskapi.LinkSourcesReply, error)) {
+				diskapi.ReadLinkSources.Start(transport, cluster.GetNode(disk), &diskapi.LinkSourcesRequest{Disk: disk, WriteIDs: requested}, done)
+			},
+		}
+		replies, err := round.Run(ctx, cluster.AllDisks())
+		if err != nil {
+			return fmt.Errorf("%w: writeID=%v: %v", ErrUnreadable, s.stored.Version.WriteID, err)
+		}
+		sourceIDs := map[record.WriteID]bool{}
+		for index := range replies.Disks.All() {
+			for _, link := range replies.ByDisk[index].Links {
+				if _, isKnown := s.linkSources[link.File]; !isKnown {
+					s.linkSources[link.File], sourceIDs[link.Source.WriteID] = link.Source, true
+				}
+			}
+		}
+		pending = slices.Collect(maps.Keys(sourceIDs))
+	}
+	return nil
+}
+
+// isAbsentFromParent reports whether the parent's disk at index has no index entry for the write, or for any whose files it has linked.
+func (s *shardSource) isAbsentFromParent(ctx context.Context, index layout.DiskIndex, ignoresBlankSources bool) bool {
+	writeIDs := map[record.WriteID]bool{s.stored.Version.WriteID: true}
+	for _, source := range s.linkSources {
+		writeIDs[source.WriteID] = true
+	}
+	for writeID := range writeIDs {
+		reply, err := diskapi.ExportPayloads.Call(ctx, s.store.client.Transport, s.parent.Disks[index].Node, s.newParentPayloadRequest(index, writeID))
+		_, err = getExportedPayload(reply, err)
+		if isAbsent := errors.Is(err, diskapi.ErrNoPayload) && (ignoresBlankSources || reply != nil && !reply.IsBlank); !isAbsent {
+			return false
+		}
+	}
+	return true
+}
 
 // NeedsParent reports whether the end of the handoff of set could lose stored. It is false if the disks of set decode
 // the object, or if each copied disk has an intact payload or a source without an index entry for it. An absent or
@@ -20,38 +78,39 @@ import (
 // ignoresBlankSources is set.
 func (s *Store) NeedsParent(ctx context.Context, set layout.SetIndex, stored *record.Record, ignoresBlankSources bool) bool {
 	placement := s.layout.GetPlacement()
-	source := &shardSource{store: s, set: set, stored: *stored, parent: placement.FindCopiedParent(set)}
-	if source.parent == nil || s.readAllStripes(ctx, set, nil, stored) == nil {
+	source, parent := &shardSource{store: s, set: set, stored: *stored}, placement.FindCopiedParent(set)
+	if parent == nil || s.readAllStripes(ctx, set, nil, stored) == nil {
 		return false
+	} else if source.setParent(ctx, parent) != nil {
+		return true
 	}
 	for index := range s.layout.AllDisks().All() {
-		location := source.parent.Disks[index]
-		if placement.GetSet(set).Disks[index].Origin == location.Origin {
+		if placement.GetSet(set).Disks[index].Origin == parent.Disks[index].Origin {
 			continue
 		}
-		reply, err := diskapi.ExportPayloads.Call(ctx, s.client.Transport, location.Node, source.newParentPayloadRequest(index))
-		_, err = getExportedPayload(reply, err)
-		isAbsent := errors.Is(err, diskapi.ErrNoPayload) && (ignoresBlankSources || reply != nil && !reply.IsBlank)
-		if !isAbsent && s.VerifyPayload(ctx, source.getDisk(index), stored, nil) != nil {
+		if !source.isAbsentFromParent(ctx, index, ignoresBlankSources) && s.VerifyPayload(ctx, source.getDisk(index), stored, nil) != nil {
 			return true
 		}
 	}
 	return false
 }
 
-// MaySourceHoldPayload reports whether disk is copied in a handoff, from a source that has an intact payload of stored or does not answer.
+// MaySourceHoldPayload reports whether disk is copied in a handoff, from a source that has an intact payload of stored,
+// has one whose files stored has linked, or does not answer.
 func (s *Store) MaySourceHoldPayload(ctx context.Context, disk layout.DiskID, stored *record.Record) bool {
 	placement := s.layout.GetPlacement()
 	source := &shardSource{store: s, set: disk.Set, stored: *stored, parent: placement.FindCopiedParent(disk.Set)}
 	if source.parent == nil || source.parent.Disks[disk.Index].Origin == placement.GetSet(disk.Set).Disks[disk.Index].Origin {
 		return false
 	}
-	node := source.parent.Disks[disk.Index].Node
-	payload, err := getExportedPayload(diskapi.ExportPayloads.Call(ctx, s.client.Transport, node, source.newParentPayloadRequest(disk.Index)))
+	node, writeID := source.parent.Disks[disk.Index].Node, stored.Version.WriteID
+	payload, err := getExportedPayload(diskapi.ExportPayloads.Call(ctx, s.client.Transport, node, source.newParentPayloadRequest(disk.Index, writeID)))
 	if err == nil {
 		err = s.VerifyCopy(layout.DiskID{Set: source.parent.ID, Index: disk.Index}, stored, payload, func(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
 			return diskapi.ExportSegment.Call(ctx, s.client.Transport, node, request)
 		})
+	} else if errors.Is(err, diskapi.ErrNoPayload) {
+		return source.setParent(ctx, source.parent) != nil || len(source.linkSources) > 0 && !source.isAbsentFromParent(ctx, disk.Index, true)
 	}
 	return !isDamage(err)
 }
@@ -80,18 +139,24 @@ func (s *shardSource) isCopiedWithinDrive(index layout.DiskIndex) bool {
 
 func (s *shardSource) startParentBlockRead(index layout.DiskIndex, file diskapi.SegmentID, stripe erasure.Stripe, results chan<- blockResult) {
 	request := newBlockRequest(layout.DiskID{Set: s.parent.ID, Index: index}, file, stripe)
-	diskapi.ExportSegment.Start(s.store.client.Transport, s.parent.Disks[index].Node, request, newBlockCallback(index, results))
+	diskapi.ExportSegment.Start(s.store.client.Transport, s.parent.Disks[index].Node, request, func(reply *diskapi.ReadSegmentReply, err error) {
+		if source, isLinked := s.linkSources[file]; isLinked && errors.Is(err, diskapi.ErrNoPayload) {
+			s.startParentBlockRead(index, source, stripe, results)
+			return
+		}
+		newBlockCallback(index, results)(reply, err)
+	})
 }
 
 func (s *shardSource) startParentPayloadRead(index layout.DiskIndex, done func(*diskapi.Payload, error)) {
-	diskapi.ExportPayloads.Start(s.store.client.Transport, s.parent.Disks[index].Node, s.newParentPayloadRequest(index), func(reply *diskapi.ExportPayloadsReply, err error) {
+	diskapi.ExportPayloads.Start(s.store.client.Transport, s.parent.Disks[index].Node, s.newParentPayloadRequest(index, s.stored.Version.WriteID), func(reply *diskapi.ExportPayloadsReply, err error) {
 		done(getExportedPayload(reply, err))
 	})
 }
 
-func (s *shardSource) newParentPayloadRequest(index layout.DiskIndex) *diskapi.ExportPayloadsRequest {
+func (s *shardSource) newParentPayloadRequest(index layout.DiskIndex, writeID record.WriteID) *diskapi.ExportPayloadsRequest {
 	return &diskapi.ExportPayloadsRequest{
-		Header: diskapi.ExportHeader{Disk: layout.DiskID{Set: s.parent.ID, Index: index}, Child: s.set}, WriteIDs: []record.WriteID{s.stored.Version.WriteID},
+		Header: diskapi.ExportHeader{Disk: layout.DiskID{Set: s.parent.ID, Index: index}, Child: s.set}, WriteIDs: []record.WriteID{writeID},
 	}
 }
 
