@@ -66,7 +66,7 @@ func runScript(t *testing.T, path string) error {
 	scriptDirectory := filepath.Join(sourceDirectory, "test/reproductions")
 	const launcher = `chmod 755 "$TMPDIR" && ip link set lo up || exit 3; python3 "$1"`
 	command := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net", "--mount", "bash", "-c", launcher, "-", filepath.Join(scriptDirectory, path))
-	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory, "SHARDWALK_BIN="+devtest.BuildExecutable(t), "SHARDWALK_SOURCE="+sourceDirectory, "AWS_EC2_METADATA_DISABLED=true", "PYTHONPATH="+scriptDirectory, "PYTHONDONTWRITEBYTECODE=1")
+	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory, "SHARDWALK_BIN="+devtest.BuildExecutable(t), "SHARDWALK_SOURCE="+sourceDirectory, "AWS_EC2_METADATA_DISABLED=true", "PYTHONPATH="+scriptDirectory+":"+filepath.Join(sourceDirectory, "python/src"), "PYTHONDONTWRITEBYTECODE=1")
 	output, err := command.CombinedOutput()
 	if err == nil {
 		return nil
