@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -18,6 +19,8 @@ import (
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/tools/devcluster"
 )
+
+var devClusterFile = filepath.Join(devcluster.DefaultDataDir, config.ClusterFileName)
 
 // adminFlags select the cluster and the output format of an admin command.
 type adminFlags struct {
@@ -83,12 +86,41 @@ func (f *adminFlags) findClusterFile() string {
 	case os.Getenv(clusterFileVariable) != "":
 		return os.Getenv(clusterFileVariable)
 	}
-	for _, path := range []string{systemClusterFile, filepath.Join(devcluster.DefaultDataDir, config.ClusterFileName)} {
+	for _, path := range []string{systemClusterFile, devClusterFile} {
 		if _, err := os.Stat(path); err == nil {
 			return path
 		}
 	}
 	return ""
+}
+
+// connectToLocalCluster is for flags without an endpoint. The root key stands in only if no access key is given.
+func (f *s3ConnectionFlags) connectToLocalCluster(ctx context.Context) ([]*s3client.Client, error) {
+	path := (&adminFlags{s3ConnectionFlags: *f}).findClusterFile()
+	if path == "" {
+		return nil, errNoEndpoint
+	} else if _, err := os.Stat(devClusterFile); err == nil && path == systemClusterFile && os.Getenv(clusterFileVariable) == "" && !isSameFile(path, devClusterFile) {
+		return nil, fmt.Errorf("both %s and %s describe a cluster: pass --dev-dir or --endpoints, or set %s", path, devClusterFile, clusterFileVariable)
+	}
+	clientConfig, endpoints, err := loadRootConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	profile, err := f.loadProfile(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The default profile is older than a trial cluster, and cannot be meant for it.
+	hasDefaultKey := path != devClusterFile && (profile.Credentials.HasKeys() || profile.CredentialProcess != "")
+	if hasDefaultKey || os.Getenv("AWS_ACCESS_KEY_ID")+os.Getenv("AWS_PROFILE") != "" {
+		given, _, err := (&s3ConnectionFlags{endpoints: endpoints}).loadAWSConfig(ctx)
+		if err != nil {
+			return nil, err
+		}
+		given.TLS = clientConfig.TLS
+		clientConfig = given
+	}
+	return s3client.NewClients(clientConfig, endpoints)
 }
 
 // listCandidates returns a client for each endpoint, in the order of the cluster file if there is one.
@@ -126,26 +158,35 @@ func loadClusterFiles(clusterPath string) (*config.Cluster, *config.Secrets, err
 }
 
 func newRootClients(clusterPath string) ([]*s3client.Client, error) {
-	cluster, secrets, err := loadClusterFiles(clusterPath)
+	clientConfig, endpoints, err := loadRootConfig(clusterPath)
 	if err != nil {
 		return nil, err
+	}
+	return s3client.NewClients(clientConfig, endpoints)
+}
+
+// loadRootConfig returns the root key and the endpoints of a cluster file.
+func loadRootConfig(clusterPath string) (clientConfig s3client.Config, endpoints []string, err error) {
+	cluster, secrets, err := loadClusterFiles(clusterPath)
+	if err != nil {
+		return clientConfig, nil, err
 	}
 	tlsConfig, err := config.NewClientTLSConfig(os.Getenv("AWS_CA_BUNDLE"), cluster.S3.TLSCertificateFile)
 	if err != nil {
-		return nil, err
+		return clientConfig, nil, err
 	}
 	issuer, err := secrets.DeriveAuthority()
 	if err != nil {
-		return nil, err
+		return clientConfig, nil, err
 	}
 	// The pool is nil only if no certificate file is set, and the nodes then use no other authority.
 	tlsConfig.RootCAs = cmp.Or(tlsConfig.RootCAs, x509.NewCertPool())
 	tlsConfig.RootCAs.AddCert(issuer.Certificate)
-	endpoints := make([]string, len(cluster.Nodes))
+	endpoints = make([]string, len(cluster.Nodes))
 	for index := range endpoints {
 		endpoints[index] = cluster.GetEndpoint(layout.NodeIndex(index))
 	}
-	return s3client.NewClients(s3client.Config{AccessKey: secrets.RootAccessKey, SecretKey: secrets.RootSecretKey, TLS: tlsConfig}, endpoints)
+	return s3client.Config{AccessKey: secrets.RootAccessKey, SecretKey: secrets.RootSecretKey, TLS: tlsConfig}, endpoints, nil
 }
 
 // newCommandGroup returns a command that only holds others. Unlike cobra's default, it refuses an unknown subcommand.

@@ -60,11 +60,9 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 				return errors.New("--old-endpoints and --old-profile need an s3:// location as OLD")
 			}
 			stores[0].connection = olderConnection
-			// AWS_ENDPOINT_URL would override both profiles, and compare one store with itself.
-			if err := errors.Join(stores[0].connection.preferProfileEndpoint(command.Context()), stores[1].connection.preferProfileEndpoint(command.Context())); err != nil {
+			if hasEndpoint, err := olderConnection.hasOwnEndpoint(command.Context()); err != nil {
 				return err
-			}
-			if len(stores[0].connection.endpoints) == 0 {
+			} else if !hasEndpoint {
 				return fmt.Errorf("--old-profile %q has no endpoint_url, and AWS_ENDPOINT_URL does not apply to it; pass --old-endpoints", olderConnection.profile)
 			}
 		}

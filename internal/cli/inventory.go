@@ -68,8 +68,8 @@ func (f *sourceFlags) openEndpoints(ctx context.Context) (*s3client.EndpointGrou
 		return nil, fmt.Errorf("--request-timeout %s must be positive", f.timeout)
 	}
 	clients, _, err := f.connection.connect(ctx)
-	if path := (&adminFlags{s3ConnectionFlags: f.connection}).findClusterFile(); path != "" && errors.Is(err, errNoEndpoint) {
-		clients, err = newRootClients(path)
+	if errors.Is(err, errNoEndpoint) {
+		clients, err = f.connection.connectToLocalCluster(ctx)
 	}
 	if err != nil {
 		return nil, err

@@ -71,7 +71,7 @@ It refuses copies from different stops, and a set that lacks more disks than its
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.DryRun = !isConfirmed
 		run := func() error { return runRestore(command, &flags, options) }
-		if dataDir == "" && flags.findClusterFile() == filepath.Join(devcluster.DefaultDataDir, config.ClusterFileName) && flags.clusterPath == "" {
+		if dataDir == "" && flags.findClusterFile() == devClusterFile && flags.clusterPath == "" {
 			dataDir = devcluster.DefaultDataDir
 		}
 		if dataDir == "" {

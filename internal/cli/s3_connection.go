@@ -35,7 +35,7 @@ type s3ConnectionFlags struct {
 
 func (f *s3ConnectionFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.devDirectory, "dev-dir", "", `data directory of a running "shardwalk dev", which supplies endpoints and credentials`)
-	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "S3 endpoints, comma-separated, with ranges as in http://store{01..48}:9000 (default AWS_ENDPOINT_URL or the profile's endpoint_url)")
+	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "S3 endpoints, comma-separated, with ranges as in http://store{01..48}:9000 (default the endpoint_url of --profile, or AWS_ENDPOINT_URL)")
 	flags.StringVar(&f.profile, "profile", "", "AWS profile (default AWS_PROFILE, or the AWS environment variables)")
 }
 
@@ -65,13 +65,23 @@ func (f *s3ConnectionFlags) loadConfig(ctx context.Context) (clientConfig s3clie
 	return clientConfig, endpoints, clusterInfo, err
 }
 
-// loadAWSConfig reads the AWS environment variables and shared files. It never
-// asks the instance metadata service, and has no default endpoint.
+// loadAWSConfig reads the AWS environment variables and shared files. It never asks the instance metadata service, and has no
+// default endpoint. The endpoint and the authority of a profile that a flag names precede those of the environment, as its key does.
 func (f *s3ConnectionFlags) loadAWSConfig(ctx context.Context) (result s3client.Config, endpoints []string, err error) {
 	options := []func(*awsconfig.LoadOptions) error{awsconfig.WithSharedConfigProfile(f.profile), awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled)}
-	profile, _ := f.loadProfile(ctx) // LoadDefaultConfig reports the error, if the profile is required.
-	if path, isInHome := strings.CutPrefix(cmp.Or(os.Getenv("AWS_CA_BUNDLE"), profile.CustomCABundle), "~/"); isInHome {
-		bundle, err := os.ReadFile(filepath.Join(os.Getenv("HOME"), path))
+	profile, err := f.loadProfile(ctx)
+	if err != nil {
+		return result, nil, err
+	}
+	var flagEndpoint, flagBundlePath string
+	if f.profile != "" {
+		flagEndpoint, flagBundlePath = profile.endpoint, profile.CustomCABundle
+	}
+	if path := cmp.Or(flagBundlePath, os.Getenv("AWS_CA_BUNDLE"), profile.CustomCABundle); path != "" {
+		if relativePath, isInHome := strings.CutPrefix(path, "~/"); isInHome {
+			path = filepath.Join(os.Getenv("HOME"), relativePath)
+		}
+		bundle, err := os.ReadFile(path)
 		if err != nil {
 			return result, nil, fmt.Errorf("read the CA bundle: %w", err)
 		}
@@ -83,7 +93,7 @@ func (f *s3ConnectionFlags) loadAWSConfig(ctx context.Context) (result s3client.
 	}
 	patterns := f.endpoints
 	if len(patterns) == 0 {
-		patterns = []string{findConfiguredEndpoint(ctx, loaded)}
+		patterns = []string{cmp.Or(flagEndpoint, findConfiguredEndpoint(ctx, loaded))}
 	}
 	if patterns[0] == "" {
 		return result, nil, errNoEndpoint
@@ -105,33 +115,33 @@ func (f *s3ConnectionFlags) loadAWSConfig(ctx context.Context) (result s3client.
 	return result, endpoints, nil
 }
 
-// loadProfile reads the selected profile from the shared files, without the overrides of the environment.
-func (f *s3ConnectionFlags) loadProfile(ctx context.Context) (awsconfig.SharedConfig, error) {
-	environment, err := awsconfig.NewEnvConfig()
+// loadProfile fails if the command would use an endpoint or an access key of the profile that the files have, but the parser has skipped.
+func (f *s3ConnectionFlags) loadProfile(ctx context.Context) (awsProfile, error) {
+	profile, err := loadAWSProfile(ctx, f.profile)
 	if err != nil {
-		return awsconfig.SharedConfig{}, err
+		return profile, fmt.Errorf("load the AWS configuration: %w", err)
 	}
-	name := cmp.Or(f.profile, environment.SharedConfigProfile, awsconfig.DefaultSharedConfigProfile)
-	return awsconfig.LoadSharedConfigProfile(ctx, name, func(options *awsconfig.LoadSharedConfigOptions) {
-		options.ConfigFiles = []string{cmp.Or(environment.SharedConfigFile, awsconfig.DefaultSharedConfigFilename())}
-		options.CredentialsFiles = []string{cmp.Or(environment.SharedCredentialsFile, awsconfig.DefaultSharedCredentialsFilename())}
-	})
+	if f.profile == "" && (os.Getenv("AWS_ACCESS_KEY_ID") == "") != (os.Getenv("AWS_SECRET_ACCESS_KEY") == "") {
+		// The SDK would go on with the key of a profile.
+		return profile, errors.New("only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY is set")
+	}
+	if profile.endpoint == "" && len(f.endpoints) == 0 && (f.profile != "" || os.Getenv("AWS_ENDPOINT_URL")+os.Getenv("AWS_ENDPOINT_URL_S3") == "") {
+		err = profile.checkAbsent(endpointSettingPattern)
+	}
+	if err == nil && !profile.Credentials.HasKeys() && (f.profile != "" || os.Getenv("AWS_ACCESS_KEY_ID") == "") {
+		err = profile.checkAbsent(accessKeySettingPattern)
+	}
+	return profile, err
 }
 
-// preferProfileEndpoint gives the endpoint of a profile that a flag names precedence over the environment's.
-func (f *s3ConnectionFlags) preferProfileEndpoint(ctx context.Context) error {
-	if f.profile == "" || len(f.endpoints) > 0 {
-		return nil
+// hasOwnEndpoint reports whether the flags or their profile have an endpoint. One side of two stores needs one, because that of
+// the environment is the other side's.
+func (f *s3ConnectionFlags) hasOwnEndpoint(ctx context.Context) (bool, error) {
+	if len(f.endpoints) > 0 {
+		return true, nil
 	}
 	profile, err := f.loadProfile(ctx)
-	if err != nil {
-		return fmt.Errorf("load the AWS configuration: %w", err)
-	}
-	serviceEndpoint, _, err := profile.GetServiceBaseEndpoint(ctx, "S3")
-	if endpoint := cmp.Or(serviceEndpoint, profile.BaseEndpoint); endpoint != "" {
-		f.endpoints = []string{endpoint}
-	}
-	return err
+	return profile.endpoint != "", err
 }
 
 // findConfiguredEndpoint follows the SDKs' precedence: AWS_ENDPOINT_URL_S3,

@@ -3,7 +3,10 @@ package cli
 import (
 	"encoding/pem"
 	"net/http/httptest"
+	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 
 	"shardwalk/internal/s3/s3client/s3test"
 )
@@ -38,4 +41,36 @@ func TestCABundlePathMayStartWithATilde(t *testing.T) {
 	f.expectOutput("ls s3://data --profile tls --endpoints "+server.URL, "")
 	t.Setenv("AWS_CA_BUNDLE", "~/ca.pem")
 	f.expectOutput("ls s3://data --endpoints "+server.URL, "")
+}
+
+func TestProfileOfAFlagOverridesTheEndpointAndTheAuthorityOfTheEnvironment(t *testing.T) {
+	f, server := newDiffFixture(t), httptest.NewTLSServer(s3test.NewStore("data"))
+	defer server.Close()
+	f.writeFile("ca.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+	f.writeFile("config", formatProfile("site", "ca_bundle = ca.pem\nendpoint_url = "+server.URL))
+	t.Setenv("AWS_CA_BUNDLE", "absent.pem")
+	f.expectOutput("ls s3://data --profile site", "")
+}
+
+func TestProfileThatTheParserSkipsIsRefused(t *testing.T) {
+	f := newSyncFixture(t)
+	const setting, key = "endpoint_url = http://127.0.0.1:1\n", "[site]\naws_access_key_id = a\naws_secret_access_key = b\n"
+	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("[profile site]\n" + setting)
+	f.requireSuccess(err)
+	f.writeFile("credentials", key)
+	for _, text := range []string{
+		"\ufeff[profile site]\n" + setting, utf16Text, "[profile \"site\"]\n" + setting, "[site]\n" + setting,
+		"[profile site]\n  cli_pager =\n  " + setting, "[profile site]\n" + strings.Replace(setting, "_", "-", 1),
+	} {
+		f.writeFile("config", text)
+		f.expectSync("s3://data/2026 s3://data/2027 --delete --destination-profile site", 1, "", "config:")
+		f.expectSync("s3://data/2026 s3://data/2027 --delete --profile site", 1, "", "config:")
+	}
+	f.writeFile("config", "[profile site]\n[profile other]\n"+setting)
+	f.expectSync("s3://data/2026 s3://data/2027 --delete --destination-profile site", 1, "", "pass --destination-endpoints")
+	f.expectSync("s3://data/2026 s3://data/2027 --dry-run --profile site", 0, "copy\ta\ncopy\tb\n", "would copy 2")
+	f.writeFile("credentials", "\ufeff"+key)
+	f.expectSync("s3://data/2026 s3://data/2027 --profile site", 1, "", "credentials:2")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+	f.expectSync("s3://data/2026 s3://data/2027", 1, "", "only one of")
 }

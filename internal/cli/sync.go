@@ -145,22 +145,15 @@ func (f *syncFlags) validate(flags *pflag.FlagSet, arguments []string) error {
 func (f *syncFlags) resolveConnection(ctx context.Context, sideIndex int) (s3ConnectionFlags, error) {
 	common, side := f.store.connection, f.sides[sideIndex]
 	if side.profile == "" && len(side.endpoints) == 0 {
-		if other := f.sides[1-sideIndex]; other.profile != "" || len(other.endpoints) > 0 {
-			return common, common.preferProfileEndpoint(ctx)
-		}
 		return common, nil
-	}
-	if err := side.preferProfileEndpoint(ctx); err != nil {
-		return side, err
-	}
-	if side.profile == "" {
+	} else if side.profile == "" {
 		side.profile, side.devDirectory, side.overridesDevEndpoints = common.profile, common.devDirectory, true
 	}
-	if len(side.endpoints) == 0 {
-		if common.devDirectory != "" {
-			return side, fmt.Errorf("--%s-profile %q has no endpoint_url, and --dev-dir does not apply to it; pass --%[1]s-endpoints", syncSideNames[sideIndex], side.profile)
-		}
-		side.endpoints = common.endpoints
+	if hasEndpoint, err := side.hasOwnEndpoint(ctx); hasEndpoint || err != nil {
+		return side, err
+	}
+	if side.endpoints = common.endpoints; len(side.endpoints) == 0 {
+		return side, fmt.Errorf("--%s-profile %q has no endpoint_url, and neither AWS_ENDPOINT_URL nor --dev-dir applies to it; pass --%[1]s-endpoints", syncSideNames[sideIndex], side.profile)
 	}
 	return side, nil
 }

@@ -16,7 +16,8 @@ func newUndeleteCommand() *cobra.Command {
 	var store sourceFlags
 	command := newSourceCommand(&store, "undelete", "Restore the objects that were deleted from a versioned bucket during an interval",
 		`For each key with a delete marker in the interval, it copies the version before the newest such
-marker, with its headers and ETag. It removes nothing, and it is safe to run again.
+marker, with its headers and ETag, unless that had been deleted before the interval. It removes
+nothing. To run it again, pass the times that it prints, because an age moves.
 
 Each line of the output has an outcome, a key and the id of that version. The outcomes are restored
 (would-restore with --dry-run), exists, no-version and failed. The exit status is nonzero if a key
@@ -66,6 +67,12 @@ func runUndelete(command *cobra.Command, source *inventory.Source, options undel
 			fmt.Fprintf(command.ErrOrStderr(), "restore %q: %v\n", result.Key, result.Err)
 		}
 	}
+	// An age would select another interval in the next run.
+	interval := "--since " + options.Since.UTC().Format(time.RFC3339)
+	if !options.Until.IsZero() {
+		interval += " --until " + options.Until.UTC().Format(time.RFC3339)
+	}
+	fmt.Fprintln(command.ErrOrStderr(), "to repeat this interval, pass", interval)
 	counts, err := undelete.Run(command.Context(), source, options)
 	if counts != nil {
 		fmt.Fprintf(command.ErrOrStderr(), "%s: %d, %s: %d, %s: %d, %s: %d\n", restoredLabel, counts[undelete.Restored],

@@ -3,6 +3,7 @@
 package undelete
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ const (
 	Restored Outcome = "restored"
 	// Exists means that the key has an object, which is kept.
 	Exists Outcome = "exists"
-	// NoVersion means that no version precedes the marker.
+	// NoVersion means that no version precedes the marker, or that the key had been deleted before the interval.
 	NoVersion Outcome = "no-version"
 	Failed    Outcome = "failed"
 )
@@ -60,6 +61,10 @@ func Run(ctx context.Context, source *inventory.Source, options Options) (map[Ou
 	}); err != nil {
 		return nil, fmt.Errorf("get the versioning of bucket %q: %w", source.Bucket, err)
 	}
+	if !versioning.IsEnabled {
+		// With suspended versioning, each copy would replace the key's version "null".
+		return nil, fmt.Errorf("versioning is not enabled on bucket %q, so a delete may have left no version, and a copy can destroy one; nothing is restored", source.Bucket)
+	}
 	r := &run{options: options, copier: copier{endpoints: source.Endpoints, bucket: source.Bucket, overwrites: options.Overwrites}, counts: map[Outcome]int{}}
 	r.copies.SetLimit(options.Concurrency)
 	err := inventory.ScanVersions(ctx, source, func(versions []s3client.Version) error {
@@ -72,7 +77,7 @@ func Run(ctx context.Context, source *inventory.Source, options Options) (map[Ou
 		r.finishKey()
 	}
 	_ = r.copies.Wait() // Each copy reports its own failure.
-	if err == nil && r.counts[Failed] > 0 {
+	if err = cmp.Or(err, ctx.Err()); err == nil && r.counts[Failed] > 0 {
 		err = fmt.Errorf("%d keys were not restored", r.counts[Failed])
 	}
 	return r.counts, errors.Join(err, checkCoverage(source.Bucket, versioning, options.Since))
@@ -81,8 +86,6 @@ func Run(ctx context.Context, source *inventory.Source, options Options) (map[Ou
 // checkCoverage fails unless every delete from since on has left a marker.
 func checkCoverage(bucket string, versioning s3client.Versioning, since time.Time) error {
 	switch {
-	case !versioning.IsEnabled:
-		return fmt.Errorf("versioning is not enabled on bucket %q, and a delete without it cannot be undone", bucket)
 	case versioning.EnabledTime.IsZero():
 		return fmt.Errorf("the store does not report since when bucket %q is versioned, so some deletes may have left no version", bucket)
 	case versioning.EnabledTime.After(since):
@@ -97,6 +100,8 @@ type keyState struct {
 	key string
 	// hasObject is set if the newest version is no marker, and hasMarker once a marker was in the interval.
 	hasObject, hasMarker, isDecided bool
+	// isBelowMarker is set if the last marker was in the interval. Only the one directly above a version has deleted it.
+	isBelowMarker bool
 }
 
 type run struct {
@@ -116,8 +121,9 @@ func (r *run) addVersion(ctx context.Context, version s3client.Version) {
 	}
 	switch state := &r.current; {
 	case version.IsDeleteMarker:
-		state.hasMarker = state.hasMarker || r.isInInterval(version.LastModified)
-	case state.hasMarker && !state.isDecided:
+		state.isBelowMarker = r.isInInterval(version.LastModified)
+		state.hasMarker = state.hasMarker || state.isBelowMarker
+	case state.isBelowMarker && !state.isDecided:
 		state.isDecided = true
 		r.startCopy(ctx, version, state.hasObject)
 	}
@@ -146,6 +152,8 @@ func (r *run) startCopy(ctx context.Context, version s3client.Version, hasObject
 		switch err := r.copier.copyVersion(ctx, version); {
 		case errors.Is(err, errObjectExists):
 			result.Outcome = Exists
+		case err != nil && ctx.Err() != nil: // The run is interrupted, and the copy may have succeeded.
+			return nil
 		case err != nil:
 			result.Outcome, result.Err = Failed, err
 		}

@@ -22,7 +22,10 @@ import (
 )
 
 func TestToolsOnVersionedBuckets(t *testing.T) {
-	s3Scenarios{"undelete": testUndelete, "undelete of parts": testUndeleteKeepsParts, "ls, du and sync": testToolsWithVersions}.runAll(t, devcluster.Options{})
+	s3Scenarios{
+		"undelete": testUndelete, "undelete of parts": testUndeleteKeepsParts, "undelete after two deletes": testUndeleteKeepsEarlierDeletes,
+		"ls, du and sync": testToolsWithVersions,
+	}.runAll(t, devcluster.Options{})
 }
 
 // runTool runs shardwalk with the fixture's endpoint and access key, and returns its standard output.
@@ -96,6 +99,16 @@ func testUndelete(root *s3Fixture) {
 	f.expectEqual("versions at the end", versionCount+6, len(root.listVersions("", 0)))
 	f.expectEqual("objects at the end", 7, len(root.listObjects("")))
 	f.expectUndelete("--since 1h --until 2h", "is before --since")
+}
+
+func testUndeleteKeepsEarlierDeletes(f *s3Fixture) {
+	f.enableVersioning()
+	f.putVersion("p/key", "deleted on purpose")
+	f.addMarker("p/key")
+	since := "--since " + f.waitForNextSecond().Format(time.RFC3339)
+	f.addMarker("p/key")
+	f.expectUndelete(since, "", "no-version\tp/key\t\n")
+	f.expectEqual("objects", 0, len(f.listObjects("")))
 }
 
 func testUndeleteKeepsParts(f *s3Fixture) {

@@ -264,3 +264,22 @@ func (u *user) readProcedure(heading string, expectedCount int) (commands [][]st
 	}
 	return commands
 }
+
+// runStep runs the commands of the numbered step that starts with text, in a shell in the home directory.
+func (u *user) runStep(pagePath, text string) {
+	u.Helper()
+	manual, err := os.ReadFile("../../../../docs/" + pagePath)
+	requireSuccess(u.T, err)
+	_, step, _ := strings.Cut(string(manual), "\n"+text)
+	matches := regexp.MustCompile(`(?m)^ *\$ (?:sudo )?shardwalk (.*)$`).FindAllStringSubmatch(regexp.MustCompile(`\n(\d+\.|#+) `).Split(step, 2)[0], -1)
+	if len(matches) == 0 {
+		u.Fatalf("%s has no step %q with commands", pagePath, text)
+	}
+	for _, match := range matches {
+		command := subprocess.NewCommand(u, "/bin/sh", "-c", `exec "$0" `+strings.ReplaceAll(match[1], "/backup", "backup"), devtest.BuildExecutable(u.T))
+		command.Dir, command.Env, command.Stderr = u.home, u.environment, u.Output()
+		if output, err := command.Output(); err != nil {
+			u.Fatalf("%s: %v: %s", match[1], err, output)
+		}
+	}
+}

@@ -69,10 +69,19 @@ func TestSecondSite(t *testing.T) {
 	_, err = io.Copy(io.Discard, output)
 	requireSuccess(t, errors.Join(err, job.Wait()))
 
+	// The first site acknowledges writes that are never replicated.
+	requireSuccess(t, errors.Join(first.tryPut("unreplicated", []byte("new"), nil), first.tryPut("02/00002", []byte("newer"), nil), first.tryDelete("03/00003")))
+	unreplicated := first.describeObjects("results")
+	operator.runStep("user/sync.md", "3. After a failover")
 	second.putVariedObjects(3)
 	requireSuccess(t, second.tryDelete("01/00001"))
-	operator.runSync(0, commands[1]...)
-	expectDigests(t, second.describeObjects("results"), first.describeObjects("results"))
+	operator.runStep("user/sync.md", "4. To return")
+	expected := second.describeObjects("results")
+	expected["unreplicated"], expected["02/00002"] = unreplicated["unreplicated"], unreplicated["02/00002"]
+	delete(expected, "03/00003")
+	expectDigests(t, expected, first.describeObjects("results"))
+	operator.runSync(0, commands[0][:slices.Index(commands[0], "--every")]...)
+	expectDigests(t, expected, second.describeObjects("results"))
 }
 
 func TestCopyWithinAClusterKeepsETagsAndHeaders(t *testing.T) {
