@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/liveness"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
@@ -40,8 +43,8 @@ func (b Bucket) listRecordBuckets() []record.BucketID {
 
 // EnableVersioning enables versioning, which cannot be undone. It aborts a deletion in progress.
 //
-// The unversioned generation is fenced in every set before the versioned one is decided, so no write that keeps no
-// lineage commits after one that does. The bucket's requests wait in between, as they do during a deletion.
+// The unversioned generation is fenced and settled in every set before the versioned one is decided, so no write that keeps no
+// history takes effect after one that does. The bucket's requests wait in between, as they do during a deletion.
 func (s *Store) EnableVersioning(ctx context.Context, name string, readClock func(context.Context) (time.Time, error)) error {
 	if err := registerChange(ctx, s.newClientCheck(name)); err != nil {
 		return err
@@ -57,7 +60,12 @@ func (s *Store) EnableVersioning(ctx context.Context, name string, readClock fun
 		case stateActive:
 			if latest.bucket.IsVersioned() {
 				return nil
-			} else if err = s.confirmIncarnationNow(ctx, latest.bucket); err == nil {
+			}
+			// This first call waits for absent disks and for a backlog of healing, which the bucket's requests must not.
+			if err = s.settleWrites(ctx, latest.bucket); err == nil {
+				err = s.confirmIncarnationNow(ctx, latest.bucket)
+			}
+			if err == nil {
 				_, _, err = s.swapUnlessRecovered(ctx, latest, latest.bucket.withState(stateEnabling))
 			}
 		default:
@@ -77,6 +85,9 @@ func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock fun
 	if err := s.writeFences(ctx, enabling.bucket, nil); err != nil {
 		return err
 	}
+	if err := s.settleWrites(ctx, enabling.bucket); err != nil {
+		return err
+	}
 	// The enabling counts as beginning now, after every write that has the version "null" (ConfirmVersioning).
 	if err := s.newVersioningCheck(enabling.bucket.Name).Confirm(liveness.NewContext(ctx, nil)); err != nil {
 		return err
@@ -91,6 +102,28 @@ func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock fun
 	if err == nil && decided.bucket.IsVersioned() && !timing.Sleep(ctx, max(versioningLead, settingsLifetime)) {
 		return ctx.Err()
 	}
+	return err
+}
+
+// settleWrites decides the failed writes of current. A fence refuses only commits: a write that a few disks have stored
+// would still spread, and replace the version "null" without a history. A set without an object has no such version.
+func (s *Store) settleWrites(ctx context.Context, current Bucket) error {
+	if s.SettleSet == nil {
+		return nil
+	}
+	start := record.NewKey(record.SpaceObject, current.ID, "")
+	_, err := quorum.FollowMoves(ctx, s.client.Layout, s.client.Transport, func(placement *layout.Placement) (struct{}, error) {
+		tasks, ctx := errgroup.WithContext(ctx)
+		for _, set := range placement.Sets {
+			tasks.Go(func() error {
+				if objects, err := s.walker.ScanSet(ctx, set.ID, start, record.PrefixEnd(start), 1); err != nil || len(objects.Entries) == 0 {
+					return err
+				}
+				return s.SettleSet(ctx, set.ID)
+			})
+		}
+		return struct{}{}, tasks.Wait()
+	})
 	return err
 }
 
