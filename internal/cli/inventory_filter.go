@@ -38,8 +38,15 @@ func registerFilterFlags(flags *pflag.FlagSet, filter *inventory.Filter) {
 }
 
 func registerPatternFlags(flags *pflag.FlagSet, filter *inventory.Filter) {
-	flags.StringArrayVar(&filter.Include, "include", nil, "only keys that match this `pattern`, such as '*.bam' or 'p001/**/*.vcf'; may be repeated")
-	flags.StringArrayVar(&filter.Exclude, "exclude", nil, "no keys that match this `pattern`; may be repeated")
+	appendTo := func(patterns *[]string) func(string) error {
+		return func(text string) error {
+			parsed, err := inventory.ParseKeyPattern(text)
+			*patterns = append(*patterns, parsed...)
+			return err
+		}
+	}
+	flags.Func("include", "only keys that match this `pattern`, such as '*.bam' or 'p001/**/*.vcf'; may be repeated", appendTo(&filter.Include))
+	flags.Func("exclude", "no keys that match this `pattern`; may be repeated", appendTo(&filter.Exclude))
 }
 
 // parseTimeBound rounds down to a second, as listings do with the times that it is compared to.
