@@ -1,17 +1,16 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/state"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/mirror/transfer"
-	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/system/timing"
 )
 
@@ -22,15 +21,19 @@ const (
 	settleTime = time.Second + 250*time.Millisecond
 )
 
-// applyTasks carries out a plan, except that it only collects the deletes.
+// applyTasks carries out one round of a plan, except that it only collects the deletes.
 func (r *run) applyTasks(ctx context.Context, tasks sorted.Iterator) error {
 	publisher := r.startPublisher()
-	defer publisher.finish()
-	return r.forEachTask(ctx, tasks, func(next task) {
-		if r.failTask(ctx, next.object.Name, r.applyTask(ctx, next, publisher)); next.action != actionDelete {
+	defer publisher.unconfirmed.Close()
+	err := r.forEachTask(ctx, tasks, func(next task) {
+		if r.failCopy(ctx, next.object, r.applyTask(ctx, next, publisher)); next.action != actionDelete {
 			r.options.Progress.FinishedCount.Add(1)
 		}
 	})
+	if publisher.finish(); err != nil || publisher.unconfirmedCount == 0 {
+		return cmp.Or(err, context.Cause(ctx))
+	}
+	return r.confirmCopies(ctx, &publisher.unconfirmed, publisher.unconfirmedCount)
 }
 
 func (r *run) applyTask(ctx context.Context, next task, publisher *publisher) (err error) {
@@ -63,6 +66,14 @@ func (r *run) applyTask(ctx context.Context, next task, publisher *publisher) (e
 	} else if r.options.Mode != Write {
 		r.update(func() error { return r.differences.Put([]byte(next.object.Name), next.encode()) })
 		return nil
+	}
+	if next.action == actionReplace {
+		if isAdmitted, err := r.admitReplacement(ctx, next); !isAdmitted {
+			return err
+		}
+	}
+	if err := r.checkNameIsFree(ctx, next); err != nil {
+		return err
 	}
 	return r.copyCurrentVersion(ctx, next, publisher)
 }
@@ -109,7 +120,7 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 	r.waitUntilSettled(ctx, next.object)
 	listed := next.object
 	for versionCount, hasChanged := 1, false; ; versionCount++ {
-		result, copyErr := r.copyUnderOwnName(ctx, next.object)
+		result, copyErr := r.copier.Copy(ctx, next.object)
 		if copyErr == nil {
 			// Only a copy between buckets depends on headers.
 			result.IsSettled = result.IsSettled || r.destination.IsDirectory() && !r.source.IsDirectory()
@@ -127,54 +138,44 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 		r.noteVanished(next.object)
 		current, err := transfer.Fetch(ctx, r.retrier, func() (storage.Object, error) { return r.source.FindListed(ctx, listed.Name) })
 		isGone := errors.Is(err, storage.ErrNotFound) || err == nil && current.Size < 0
-		hasChanged = hasChanged || current.Size != listed.Size || current.ETag != listed.ETag || current.ModifiedMillis/1000 != listed.ModifiedMillis/1000
+		hasChanged = hasChanged || r.isOtherVersion(listed, current)
 		switch {
 		case err != nil && !isGone:
 			return err
 		case isGone || versionCount == maxVersionCount && hasChanged:
-			r.skipObject(current, isGone)
+			r.skipObject(next, current, isGone)
 			return nil
+		case versionCount == maxVersionCount && r.source.IsDirectory():
+			return errors.New("its change time keeps changing, as by a repeated chmod, chown or ln, so no read is known to be consistent")
 		case versionCount == maxVersionCount:
 			return fmt.Errorf("the source lists the object, but does not return it: %w", copyErr)
 		}
 		if next.object = current; r.destination.CheckName(current.Name, current.Size) != nil {
-			r.skipObject(current, false)
+			r.skipObject(next, current, false)
 			return nil
 		}
 	}
 }
 
-// copyUnderOwnName fails if the destination takes the name for another one. It does so before the copy if that name has an object.
-func (r *run) copyUnderOwnName(ctx context.Context, object storage.Object) (transfer.Result, error) {
-	if !r.destination.MayRewriteName(object.Name) {
-		return r.copier.Copy(ctx, object)
+// isOtherVersion is false for a file of which only the change time differs, as after a chmod.
+func (r *run) isOtherVersion(listed, current storage.Object) bool {
+	if current.Size != listed.Size || r.source.IsDirectory() {
+		return current.Size != listed.Size || current.ModifiedMillis != listed.ModifiedMillis
 	}
-	checkName := func() error {
-		_, err := transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.destination.Stat(ctx, object.Name) })
-		if errors.Is(err, storage.ErrRewrittenKey) {
-			return errors.New(`the destination stores the key as another one, because it has an empty, "." or ".." segment`)
-		} else if errors.Is(err, storage.ErrNotFound) || s3client.GetStatusCode(err) == http.StatusBadRequest { // The copy's error has the reason.
-			return nil
-		}
-		return err
-	}
-	if err := checkName(); err != nil {
-		return transfer.Result{}, err
-	}
-	result, err := r.copier.Copy(ctx, object)
-	if err == nil {
-		err = checkName()
-	}
-	return result, err
+	return current.ETag != listed.ETag || current.ModifiedMillis/1000 != listed.ModifiedMillis/1000
 }
 
-func (r *run) skipObject(current storage.Object, isGone bool) {
+// skipObject takes the task of current, which is the source's latest version unless isGone.
+func (r *run) skipObject(next task, current storage.Object, isGone bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.summary.SkippedCount++; !isGone {
-		r.noteVanished(current)
-		r.reportLocked(Event{Kind: Warned, Name: current.Name, Err: errors.New("skipped, because it keeps changing")})
+	if r.summary.SkippedCount++; isGone {
+		return
 	}
+	// No size or digest identifies an earlier state of it under a former name. An overwrite in a bucket keeps nothing of that.
+	r.hasSkippedChangingObject = r.hasSkippedChangingObject || r.source.IsDirectory() || next.action == actionAdd
+	r.noteVanished(current)
+	r.reportLocked(Event{Kind: Warned, Name: current.Name, Err: errors.New("skipped, because it keeps changing")})
 }
 
 func (t task) toEvent() Event {

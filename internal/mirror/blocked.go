@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -14,16 +15,23 @@ import (
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/mirror/transfer"
+	"shardwalk/internal/system/timing"
 )
 
-// maxBlockerCount bounds the memory of blockedCopies. Further blocked copies fail.
-const maxBlockerCount = 500_000
+const (
+	// maxBlockerCount bounds the memory of blockedCopies. Further blocked copies fail.
+	maxBlockerCount = 500_000
+	// lookupCacheTimeout exceeds the second for which FUSE caches a lookup by default.
+	lookupCacheTimeout  = 10 * time.Second
+	lookupRetryInterval = 250 * time.Millisecond
+)
 
 // blockedCopies are the copies that wait for a delete, as when a file of the source has become a directory.
 // They stay staged, so that no failure of the source can come between that delete and their rename.
 type blockedCopies struct {
 	// tasks are encoded by add.
 	tasks sorted.Table
+	count int
 	// paths has the results of foldPath for the entries that are in the way.
 	paths map[string]struct{}
 	// foldsNames is that of the destination.
@@ -46,14 +54,17 @@ func (b *blockedCopies) add(blocked *pendingCopy, cause *storage.BlockedError) e
 		b.paths, b.foldsNames = map[string]struct{}{}, cause.FoldsNames
 	}
 	b.paths[b.foldPath(cause.Path)] = struct{}{}
+	b.count++
 	encoded := msgp.AppendString(msgp.AppendBool(msgp.AppendUint64(nil, blocked.StagedID), blocked.IsSettled), cause.Error())
 	return b.tasks.Put([]byte(blocked.object.Name), append(encoded, blocked.encode()...))
 }
 
-// drain passes each copy to take, with its error as Err, and forgets it.
+// drain passes each copy to take, with its error as Err, and forgets it. It may be added again meanwhile.
 func (b *blockedCopies) drain(take func(*pendingCopy)) error {
-	defer b.tasks.Close()
-	return sorted.Visit(b.tasks.Iterate(), func(name, encoded []byte) error {
+	drained := b.tasks
+	b.tasks, b.count = sorted.Table{}, 0
+	defer drained.Close()
+	return sorted.Visit(drained.Iterate(), func(name, encoded []byte) error {
 		stagedID, encoded, idErr := msgp.ReadUint64Bytes(encoded)
 		isSettled, encoded, settledErr := msgp.ReadBoolBytes(encoded)
 		message, encoded, messageErr := msgp.ReadStringBytes(encoded)
@@ -116,10 +127,35 @@ func (r *run) discardBlockedCopies() error {
 	return r.blocked.drain(func(blocked *pendingCopy) { r.destination.Discard(blocked.Written) })
 }
 
-// publishBlockedCopies follows the deletes that make room for them.
-func (r *run) publishBlockedCopies() error {
-	r.blocked.isClosed = true
-	publisher := r.startPublisher()
-	defer publisher.finish()
-	return r.blocked.drain(func(blocked *pendingCopy) { publisher.add(blocked.task, blocked.Result) })
+// replaceBlockers moves the entries that are in the way, publishes the blocked copies, and only then deletes those entries.
+func (r *run) replaceBlockers(ctx context.Context) error {
+	if err := r.checkBlockersAreDeletable(ctx); err != nil {
+		return err
+	}
+	displacement, err := r.destination.(*directory.Directory).BeginDisplacement()
+	if err != nil {
+		return err
+	}
+	// The copies are published even if the run ends after some of the moves.
+	err = errors.Join(r.deleteSelected(ctx, r.blocked.isBlocker, displacement.Displace), r.publishBlockedCopies(ctx))
+	if err = cmp.Or(err, context.Cause(ctx)); err == nil && r.summary.FailedCount == 0 {
+		return displacement.DeleteFiles()
+	}
+	r.report(Event{Kind: Warned, Err: fmt.Errorf("the files that were in the way of a copy remain in %s until a run succeeds", displacement)})
+	return cmp.Or(err, fmt.Errorf("%d of the keys failed", r.summary.FailedCount))
+}
+
+// publishBlockedCopies follows the moves that make room for them. A mount that ignores letter case may have cached the
+// lookup of a name in another spelling, which the move does not invalidate. So a copy that is still blocked is repeated.
+func (r *run) publishBlockedCopies(ctx context.Context) error {
+	deadline := time.Now().Add(lookupCacheTimeout)
+	for {
+		r.blocked.isClosed = !r.blocked.foldsNames || r.summary.FailedCount > 0 || ctx.Err() != nil || time.Now().After(deadline)
+		publisher := r.startPublisher()
+		err := r.blocked.drain(func(blocked *pendingCopy) { publisher.add(blocked.task, blocked.Result) })
+		if publisher.finish(); err != nil || r.blocked.count == 0 {
+			return err
+		}
+		timing.Sleep(ctx, lookupRetryInterval)
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/state"
 	"shardwalk/internal/mirror/storage"
-	"shardwalk/internal/mirror/transfer"
 )
 
 // The keys that were written during an exact listing are known only after the join has passed them. The plan and the
@@ -92,7 +91,7 @@ func (r *run) lookUpDestination(ctx context.Context, next task) (task, error) {
 	info, isLookedUp := storage.Info{Object: next.other}, r.admitLookUp(next.other)
 	var err error
 	if isLookedUp {
-		info, err = transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.destination.Stat(ctx, name) })
+		info, err = r.statDestination(ctx, name)
 	}
 	switch isAbsent := errors.Is(err, storage.ErrNotFound); {
 	case err != nil && !isAbsent:
@@ -111,7 +110,7 @@ func (r *run) lookUpDestination(ctx context.Context, next task) (task, error) {
 		r.countUnchangedLocked()
 		return task{}, nil
 	}
-	return task{action, next.object, info.Object}, nil
+	return task{action: action, object: next.object, other: info.Object}, nil
 }
 
 func (r *run) admitLookUp(expected storage.Object) bool {

@@ -3,12 +3,14 @@ package mirror
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"unicode/utf8"
 
 	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/sorted"
+	"shardwalk/internal/mirror/state"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/mirror/transfer"
 	"shardwalk/internal/s3/s3client"
@@ -16,6 +18,9 @@ import (
 
 // deleteExtras deletes all extras or, if they exceed the limit, none. Those that are in the way of a copy go first.
 func (r *run) deleteExtras(ctx context.Context, last *plan) error {
+	if err := r.deferDoubtfulExtras(ctx, last); err != nil {
+		return err
+	}
 	var deleteCount int64
 	err := sorted.Visit(r.extras.Iterate(), func(_, _ []byte) error {
 		deleteCount++
@@ -31,18 +36,47 @@ func (r *run) deleteExtras(ctx context.Context, last *plan) error {
 	}
 	r.options.Progress.PlannedCount.Add(deleteCount)
 	if len(r.blocked.paths) > 0 {
-		if err := r.checkBlockersAreDeletable(ctx); err != nil {
-			return err
-		}
-		// The copies are published even if the run ends after some of the deletes.
-		if err := errors.Join(r.deleteSelected(ctx, r.blocked.isBlocker), r.publishBlockedCopies()); err != nil || r.summary.FailedCount > 0 {
+		if err := r.replaceBlockers(ctx); err != nil {
 			return err
 		}
 	}
-	return r.deleteSelected(ctx, func(name []byte) bool { return !r.blocked.isBlocker(name) })
+	return r.deleteSelected(ctx, func(name []byte) bool { return !r.blocked.isBlocker(name) }, r.destination.Delete)
 }
 
-func (r *run) deleteSelected(ctx context.Context, selects func(name []byte) bool) error {
+// deferDoubtfulExtras removes from extras what may be the only copy of an object that the source has under another name.
+// A source that never gives a conclusive listing would keep them for ever, so there the next run decides.
+func (r *run) deferDoubtfulExtras(ctx context.Context, last *plan) error {
+	if r.options.Mode != Write || last.isConclusive && !r.hasSkippedChangingObject {
+		return nil
+	}
+	all, records, deferredCount := r.extras, r.state.NewCursor(), 0
+	defer all.Close()
+	r.extras = new(sorted.Table)
+	err := sorted.Visit(all.Iterate(), func(name, encoded []byte) error {
+		extra := decodeTask(name, encoded).object
+		switch absence := state.NewAbsenceRecord(toEntry(extra)); {
+		case r.hasSkippedChangingObject:
+		case records.Peek(name) == absence:
+			return r.extras.Put(name, encoded)
+		case !r.mayBeVanished(ctx, extra):
+			r.state.Put(name, absence)
+		}
+		deferredCount++
+		return context.Cause(ctx)
+	})
+	if reason := "the source changed during each listing, so they may have been renamed; the next run deletes them"; deferredCount > 0 {
+		if r.hasSkippedChangingObject {
+			reason = "they may be earlier copies of a skipped object; exclude that if it never stops changing"
+		}
+		r.report(Event{Kind: Warned, Err: fmt.Errorf("%d objects are not deleted, because %s", deferredCount, reason)})
+	}
+	return err
+}
+
+// removeFunc is storage.Destination.Delete, or a substitute.
+type removeFunc func(ctx context.Context, name string) error
+
+func (r *run) deleteSelected(ctx context.Context, selects func(name []byte) bool, remove removeFunc) error {
 	// The new name of a renamed object must be durable before the old one goes.
 	if err := r.destination.Sync(); err != nil {
 		return err
@@ -54,7 +88,7 @@ func (r *run) deleteSelected(ctx context.Context, selects func(name []byte) bool
 		if r.mayBeVanished(ctx, next.object) {
 			return
 		}
-		isDeleted, err := r.deleteIfAbsent(ctx, next.object.Name)
+		isDeleted, err := r.deleteIfAbsent(ctx, next.object.Name, remove)
 		if r.failTask(ctx, next.object.Name, err); isDeleted {
 			r.update(func() error {
 				if r.reportLocked(next.toEvent()); !r.destination.IsDirectory() {
@@ -71,7 +105,7 @@ func (r *run) deleteSelected(ctx context.Context, selects func(name []byte) bool
 }
 
 // deleteIfAbsent asks the source once more, because the key may have been written again since the listing.
-func (r *run) deleteIfAbsent(ctx context.Context, name string) (isDeleted bool, err error) {
+func (r *run) deleteIfAbsent(ctx context.Context, name string, remove removeFunc) (isDeleted bool, err error) {
 	_, err = transfer.Fetch(ctx, r.retrier, func() (storage.Info, error) { return r.source.Stat(ctx, name) })
 	if source, isDirectory := r.source.(*directory.Directory); isDirectory && err == nil {
 		err = source.CheckSpelling(name)
@@ -83,7 +117,7 @@ func (r *run) deleteIfAbsent(ctx context.Context, name string) (isDeleted bool, 
 	if !errors.Is(err, storage.ErrNotFound) {
 		return false, err
 	}
-	if err = r.retrier.Do(ctx, func() error { return r.destination.Delete(ctx, name) }); errors.Is(err, storage.ErrChanged) {
+	if err = r.retrier.Do(ctx, func() error { return remove(ctx, name) }); errors.Is(err, storage.ErrChanged) {
 		return false, nil
 	}
 	return err == nil, err
@@ -103,7 +137,7 @@ func (r *run) pruneDirectories(ctx context.Context, name string) error {
 		} else if err != nil || info.Size != 0 {
 			return err
 		}
-		if isDeleted, err := r.deleteIfAbsent(ctx, name); !isDeleted {
+		if isDeleted, err := r.deleteIfAbsent(ctx, name, r.destination.Delete); !isDeleted {
 			return err
 		}
 	}

@@ -183,7 +183,11 @@ func TestObjectThatVanishesBeforeItsCopyKeepsThoseOfItsSize(t *testing.T) {
 			return send()
 		}
 		f.sync()
-		f.destination.expect(contents{"z": "moved", "stays": "1"})
+		f.destination.expect(contents{"z": "moved", "stays": "1", "other": "another size"})
+		for range 2 { // No listing is conclusive, so the second run deletes.
+			f.sync()
+			f.destination.expect(contents{"z": "moved", "stays": "1"})
+		}
 		f.intercept = nil
 		f.sync()
 		f.destination.expect(f.source.read())

@@ -25,23 +25,22 @@ type treeMatch struct {
 
 func (s *patternSet) addPatterns(patterns []string) error {
 	for _, pattern := range patterns {
-		// An exclusion that silently matches nothing would let its keys be deleted.
-		for _, prefix := range []string{"/", "./", "../", "s3://"} {
-			if strings.HasPrefix(pattern, prefix) {
-				return fmt.Errorf("pattern %q must not start with %q, because it is matched against names relative to SOURCE and DESTINATION", pattern, prefix)
-			}
-		}
-		if err := (&inventory.Filter{Include: []string{pattern}}).Validate(); err != nil {
+		alternatives, err := inventory.ParsePattern(pattern)
+		if err != nil {
 			return err
 		}
-		tree, isDirectoryOnly := strings.CutSuffix(pattern, "/")
-		if !isDirectoryOnly {
-			s.names.Include = append(s.names.Include, pattern)
+		for _, alternative := range alternatives {
+			tree, isDirectoryOnly := strings.CutSuffix(alternative, "/")
+			if !isDirectoryOnly {
+				s.names.Include = append(s.names.Include, alternative)
+			} else if strings.HasSuffix("/"+tree, "/**") { // It needs at least one directory.
+				tree = strings.TrimSuffix(tree, "*")
+			}
+			if !strings.Contains(tree, "/") {
+				tree = "**/" + tree
+			}
+			s.trees.Include = append(s.trees.Include, tree+"/**")
 		}
-		if !strings.Contains(tree, "/") {
-			tree = "**/" + tree
-		}
-		s.trees.Include = append(s.trees.Include, tree+"/**")
 	}
 	return s.trees.Validate()
 }
@@ -88,6 +87,12 @@ func (f *nameFilter) selectsName(name []byte) bool {
 }
 
 func (f *nameFilter) excludesTree(name []byte) bool { return f.excluded.matchesTree(name) }
+
+// maySelectUnder reports whether a name in the directory name can be selected.
+func (f *nameFilter) maySelectUnder(name []byte) bool {
+	mayMatch := func(pattern string) bool { return inventory.MayMatchUnder(pattern, string(name)) }
+	return !f.excludesTree(name) && (f.included.isEmpty() || slices.ContainsFunc(f.included.trees.Include, mayMatch)) && f.keys.hasNameUnder(string(name))
+}
 
 // excludeTree excludes the directory name, which is no pattern, and everything under it. It precedes all matching.
 func (f *nameFilter) excludeTree(name string) {

@@ -18,6 +18,11 @@ func TestPatternCoversTheDirectoriesThatItMatches(t *testing.T) {
 		"**/logs/*": "logs/ logs/a logs/a/b x/logs/a",
 		"*.tmp":     "a.tmp a.tmp/b",
 		"{logs2,y}": "logs2/a x/y",
+
+		"{logs/,logs2/}": "logs/ logs/a logs/a/b logs2/a x/logs/a",
+		"{logs/a/**,y}":  "logs/a/b x/y",
+		"logs{/a/,2}":    "logs/a/b logs2/a",
+		"x/**/":          "x/logs/a",
 	} {
 		including, includeErr := newNameFilter([]string{pattern}, nil)
 		excluding, excludeErr := newNameFilter(nil, []string{pattern})

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/bucket"
@@ -17,6 +18,15 @@ type keyList map[string]bool
 func (l keyList) selectsName(name []byte) bool {
 	_, isSelected := l[string(name)]
 	return l == nil || isSelected
+}
+
+func (l keyList) hasNameUnder(prefix string) bool {
+	for name := range l {
+		if strings.HasPrefix(name, prefix) {
+			return true
+		}
+	}
+	return l == nil
 }
 
 func (l keyList) noteListed(name []byte) {

@@ -87,7 +87,7 @@ func (p *pair) relateSides(ctx context.Context) (overlaps bool, err error) {
 	case *bucket.Bucket:
 		if destination, isBucket := p.destination.(*bucket.Bucket); isBucket {
 			p.serverCopier = bucket.NewServerCopier(source, destination)
-			return source.Overlaps(ctx, destination)
+			return source.Overlaps(ctx, destination, p.options.Mode == Write)
 		}
 	case *directory.Directory:
 		if destination, isDirectory := p.destination.(*directory.Directory); isDirectory {

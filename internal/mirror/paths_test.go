@@ -79,18 +79,50 @@ func TestSymbolicLinksInTheDestinationAreNotFollowed(t *testing.T) {
 	})
 }
 
-func TestSpecialFilesInTheSourceAreSkippedAndProtectTheirNames(t *testing.T) {
+func TestSpecialFilesInTheSourceFailUnlessExcludedAndProtectTheirNames(t *testing.T) {
 	runInDirections(t, []string{up, local}, func(f *fixture) {
 		kept := contents{"a": "1", "fifo": "1", "link/x": "1"}
 		f.destination.write(kept)
 		f.destination.write(contents{"link-1": "1", "link0": "1"})
+		before := f.destination.read()
 		f.source.write(contents{"a": "1"})
-		f.requireSuccess(os.Symlink(f.TempDir(), f.source.path+"/link"))
+		f.requireSuccess(errors.Join(os.Symlink(f.TempDir(), f.source.path+"/link"), os.Symlink("a", f.source.path+"/alias")))
 		f.requireSuccess(unix.Mkfifo(f.source.path+"/fifo", 0o666))
 		f.options.Deletes = true
+		for _, f.options.Mode = range []Mode{Check, DryRun, Write} {
+			f.expectFailure("3 of the keys failed")
+			f.expectEvents(Failed, "alias", "fifo", "link")
+			f.destination.expect(before)
+		}
+		f.options.Exclude = []string{"alias", "fifo", "link/"}
 		f.sync()
-		f.expectEvents(Warned, "fifo", "link")
 		f.destination.expect(kept)
+	})
+}
+
+func TestLinkToADirectoryFailsIfAPatternMaySelectANameInIt(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		f.source.write(contents{"p1/a.bam": "1", "p2/a.bam": "1"})
+		f.requireSuccess(errors.Join(os.Symlink(f.TempDir(), f.source.path+"/p2/run"), os.Symlink("a.bam", f.source.path+"/p2/latest")))
+		for _, pattern := range []string{"*.bam", "p2/run/lane1/*.bam", "p?/**/*.bam"} {
+			f.options.Include = []string{pattern}
+			f.expectFailure("1 of the keys failed")
+			f.expectEvents(Failed, "p2/run")
+		}
+		f.options.Include = []string{"p1/*.bam"}
+		f.sync()
+		f.options.Include, f.options.Exclude = []string{"*.bam"}, []string{"p2/run"}
+		f.sync()
+	})
+}
+
+func TestStateOfASubdirectoryIsNeitherCopiedNorDeleted(t *testing.T) {
+	runInDirections(t, []string{up, local}, func(f *fixture) {
+		f.source.write(contents{"p1/a": "1", "p1/.shardwalk/lock": "", "p1/.shardwalk/v1-0000000000000000.run": "1", "p1/.shardwalk/staging/0/1": "1", "p1/.shardwalk/notes": "1"})
+		f.destination.write(contents{"p2/.shardwalk/lock": ""})
+		f.options.Deletes = true
+		f.sync()
+		f.destination.expect(contents{"p1/a": "1", "p1/.shardwalk/notes": "1", "p2/.shardwalk/lock": ""})
 	})
 }
 

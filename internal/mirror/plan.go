@@ -21,6 +21,11 @@ type plan struct {
 	tasks, changeTasks sorted.Table
 	isExact            bool
 	inexactReason      string
+	// nameHash covers the source's selected names, and the change times of its directories. Only a run that deletes has it.
+	nameHash uint64
+	// isConclusive means that the listing has missed no renamed object, or that the one before it had the same nameHash.
+	isConclusive        bool
+	hasDestinationEntry bool
 	// sourceCount also counts excluded objects, but no directories. destinationCount is what could be deleted at most.
 	sourceCount, destinationCount int64
 	unchangedCount, extraCount    int64
@@ -59,6 +64,7 @@ func (r *run) buildPlan(ctx context.Context, result *plan) error {
 	defer end.Close()
 	p.records.Finish()
 	result.isExact, result.inexactReason = end.IsExact, end.InexactReason
+	result.nameHash += end.DirectoryTimeHash
 	if err := p.resolveEmptyDirectory(nil); err != nil || !end.IsExact {
 		return err
 	}
@@ -86,8 +92,11 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 	var hasRecord bool
 	if destination != nil {
 		record, hasRecord = p.records.Find(name)
+		p.plan.hasDestinationEntry = true
 	}
-	if source != nil && source.Size >= 0 && !isDirectoryName(name) {
+	if p.source.IsDirectory() && isStateName(name) {
+		return p.resolveEmptyDirectory(name)
+	} else if source != nil && source.Size >= 0 && !isDirectoryName(name) {
 		p.plan.sourceCount++
 	}
 	if err := p.resolveEmptyDirectory(name); err != nil {
@@ -97,6 +106,9 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 	isSelected := p.filter.selectsName(name)
 	if p.noteUnlisted(name, source, destination, isSelected) || !isSelected {
 		return nil
+	}
+	if source != nil && p.options.Deletes {
+		p.plan.nameHash += xxh3.Hash(name)
 	}
 	if destination != nil && destination.Size != storage.SizeOfParent {
 		p.plan.destinationCount++
@@ -130,15 +142,19 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 // noteUnlisted reports an entry whose content a directory's listing does not have, and whether there was one.
 func (p *planner) noteUnlisted(name []byte, source, destination *inventory.Entry, isSelected bool) bool {
 	// An unreadable directory may hold selected names although it is not selected itself.
-	isRelevant := isSelected || isDirectoryName(name)
+	isRelevant := func() bool { return isSelected || isDirectoryName(name) && p.filter.maySelectUnder(name) }
 	switch {
-	case source != nil && source.Size == storage.SizeOfUnreadable && isRelevant:
+	case source != nil && source.Size == storage.SizeOfUnreadable && isRelevant():
 		p.fail(string(name), errors.New(string(source.ETag)))
 	case source != nil && source.Size == storage.SizeOfSpecialFile:
-		if isSelected && p.listingCount == 1 {
-			p.report(Event{Kind: Warned, Name: string(name), Err: errors.New("skipped, because it is a symbolic link or a special file")})
+		if isSelected {
+			p.fail(string(name), errors.New("a symbolic link or a special file cannot be copied; exclude it, or replace it by its content"))
 		}
-	case destination != nil && destination.Size == storage.SizeOfUnreadable && isRelevant:
+	case source != nil && source.Size == storage.SizeOfDirectoryLink:
+		if tree := append(slices.Clone(name), '/'); !p.filter.excludesTree(tree) && (isSelected || p.filter.maySelectUnder(tree)) {
+			p.fail(string(name), errors.New("a symbolic link to a directory cannot be copied; exclude it, and sync its target separately"))
+		}
+	case destination != nil && destination.Size == storage.SizeOfUnreadable && isRelevant():
 		p.fail(string(name), errors.New(string(destination.ETag)))
 		return true
 	default:
@@ -171,10 +187,16 @@ func (p *planner) visitAncestors(name []byte, isInSource bool) (isUnderOpaque bo
 	return false, nil
 }
 
-// isDeletable is false for the marker of the prefix itself, and for names that the source's listing never has.
+// isDeletable is false for the marker of the prefix itself, for names that the source's listing never has, and for the state of another sync.
 func (r *run) isDeletable(name []byte) bool {
 	first, _, _ := bytes.Cut(name, []byte("/"))
-	return len(name) > 0 && (!r.source.IsDirectory() || string(first) != directory.OwnName)
+	return len(name) > 0 && (!r.source.IsDirectory() || string(first) != directory.OwnName) && (!r.equality.hasDirectory || !isStateName(name))
+}
+
+// isStateName reports whether name belongs to the state of a sync to a subdirectory.
+func isStateName(name []byte) bool {
+	_, entry, isFound := bytes.Cut(name, []byte("/"+directory.OwnName+"/"))
+	return isFound && (state.IsFileName(string(entry)) || directory.IsStagingName(string(entry)) || bytes.HasPrefix(entry, []byte(recoveryFilePrefix)))
 }
 
 func (p *planner) visitExtra(name []byte, destination *inventory.Entry) error {

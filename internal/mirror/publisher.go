@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/mirror/transfer"
 )
@@ -24,10 +25,13 @@ type publisher struct {
 	*run
 	copies chan *pendingCopy
 	isDone chan struct{}
+	// unconfirmed has the unconfirmedCount copies for confirmCopies. The caller closes it.
+	unconfirmed      sorted.Table
+	unconfirmedCount int64
 }
 
 func (r *run) startPublisher() *publisher {
-	p := &publisher{r, make(chan *pendingCopy, maxBatchSize), make(chan struct{})}
+	p := &publisher{run: r, copies: make(chan *pendingCopy, maxBatchSize), isDone: make(chan struct{})}
 	go func() {
 		defer close(p.isDone)
 		for first := range p.copies {
@@ -84,6 +88,12 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 			case pending.Err == nil:
 				p.recordLocked(pending.object, pending.Object, pending.TimeSpread, pending.IsSettled)
 				p.reportLocked(pending.toEvent())
+				if p.replacements.noteCopied(pending.object); p.needsConfirmation() {
+					p.unconfirmedCount++
+					if err := p.unconfirmed.Put([]byte(pending.Name), appendTask(nil, pending.action, toEntry(pending.object), toEntry(pending.Object))); err != nil {
+						return err
+					}
+				}
 			case isBlocked && p.options.Deletes && p.blocked.hasRoom():
 				if err := p.blocked.add(pending, blocker); err != nil {
 					return err
@@ -92,6 +102,7 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 				if isBlocked {
 					p.destination.Discard(pending.Written)
 				}
+				p.replacements.uncopied.add(pending.object, p.source)
 				p.reportLocked(Event{Kind: Failed, Name: pending.Name, Err: pending.Err})
 			}
 		}

@@ -33,6 +33,9 @@ type run struct {
 	listingCount int
 	// initialDestinationCount is that of the first plan, so that the run's own copies do not raise the limit on deletes.
 	initialDestinationCount int64
+	// isDestinationEmpty is the result of the current listing, whatever the patterns select.
+	isDestinationEmpty bool
+	replacements       *replacementGuard
 	// recoveryErr is set if the source has been restored or recovered, and the destination must not follow it.
 	recoveryErr error
 
@@ -44,8 +47,10 @@ type run struct {
 	lookUpCount, unknownLookUpCount int
 	// extras are the objects that the current listing of the source lacks.
 	extras   *sorted.Table
-	vanished vanishedObjects
-	blocked  blockedCopies
+	vanished contentSet
+	// hasSkippedChangingObject means that any extra may be the only copy of an object that the current listing has.
+	hasSkippedChangingObject bool
+	blocked                  blockedCopies
 	// differences holds the events of a run that only compares, to report them in order.
 	differences sorted.Table
 }
@@ -54,7 +59,7 @@ func newRun(opened *pair) *run {
 	options, hasDirectory := opened.options, opened.source.IsDirectory() || opened.destination.IsDirectory()
 	retrier := transfer.NewRetrier(options.Concurrency, options.RetryTimeout)
 	return &run{
-		pair: opened, retrier: retrier, extras: new(sorted.Table),
+		pair: opened, retrier: retrier, extras: new(sorted.Table), replacements: new(replacementGuard),
 		equality: equality{hasDirectory, options.ComparesHeaders && !hasDirectory, options.IgnoresExisting, opened.state.GetCreationTime()},
 		copier: transfer.NewCopier(transfer.Config{
 			Source: opened.source, Destination: opened.destination, ServerCopier: opened.serverCopier, Retrier: retrier,
@@ -70,14 +75,16 @@ func (r *run) execute(ctx context.Context) error {
 		r.copier.Close()
 		r.extras.Close()
 		r.blocked.reset()
+		r.replacements.waiting.Close()
 		r.differences.Close()
 	}()
 	err := r.copyAndDelete(ctx)
-	if ctx.Err() != nil {
+	switch {
+	case ctx.Err() != nil:
 		return context.Cause(ctx)
-	} else if r.recoveryErr != nil {
+	case r.recoveryErr != nil:
 		return errors.Join(err, r.recoveryErr)
-	} else if err != nil || r.summary.FailedCount == 0 {
+	case err != nil || r.summary.FailedCount == 0:
 		return err
 	}
 	err = fmt.Errorf("%d of the keys failed", r.summary.FailedCount)
@@ -89,6 +96,9 @@ func (r *run) execute(ctx context.Context) error {
 
 func (r *run) copyAndDelete(ctx context.Context) error {
 	last, err := r.copyUntilSafe(ctx)
+	if err == nil {
+		err = r.finishReplacements(ctx)
+	}
 	if err == nil && r.options.Mode != Write {
 		err = r.reportDifferences()
 	}
@@ -101,12 +111,13 @@ func (r *run) copyAndDelete(ctx context.Context) error {
 	return err
 }
 
-// copyUntilSafe lists and copies, and leaves in extras what may be deleted. A listing that is not exact can miss a
-// renamed object under both names. So it lists again, and keeps only what every listing lacks.
+// copyUntilSafe lists and copies, and leaves in extras what every listing lacks. It lists again while a replacement or
+// a delete waits for an object that may have been renamed: a listing that is not exact can miss that under both names.
 func (r *run) copyUntilSafe(ctx context.Context) (*plan, error) {
 	var deadline time.Time
+	var earlierNameHash uint64
 	for {
-		earlierExtras, activityBefore := r.extras, r.summary.CopiedCount+r.summary.SkippedCount
+		earlierExtras, earlierSkippedCount := r.extras, r.summary.SkippedCount
 		r.extras = new(sorted.Table)
 		current, err := r.listAndCopy(ctx)
 		if err == nil && r.listingCount > 1 {
@@ -115,13 +126,17 @@ func (r *run) copyUntilSafe(ctx context.Context) (*plan, error) {
 		if earlierExtras.Close(); err != nil {
 			return nil, err
 		}
-		isQuiet := r.listingCount > 1 && r.summary.CopiedCount+r.summary.SkippedCount == activityBefore
-		needsEvidence := r.options.Mode == Write && r.recoveryErr == nil && r.summary.FailedCount == 0 && r.options.Deletes && r.summary.KeptCount > 0
+		// A store with the block API has just reported that it cannot account for its writes.
+		isQuiet := r.listingCount > 1 && current.nameHash == earlierNameHash && !r.source.HasBlockAPI()
+		// A file that has vanished may have grown since its copy, so its size does not identify that.
+		current.isConclusive = (current.isExact || isQuiet) && (!r.source.IsDirectory() || r.summary.SkippedCount == earlierSkippedCount)
+		needsEvidence := r.options.Deletes && r.summary.KeptCount > 0 && !current.isConclusive && !r.hasSkippedChangingObject
+		canProceed := r.options.Mode == Write && r.recoveryErr == nil && r.summary.FailedCount == 0
 		isLast := r.listingCount == maxListingCount || r.listingCount >= minListingCount && time.Now().After(deadline)
-		if !needsEvidence || current.isExact || isQuiet || isLast {
+		if !canProceed || isLast || !needsEvidence && r.replacements.waitingCount == 0 {
 			return current, nil
 		}
-		if r.listingCount == 1 {
+		if earlierNameHash = current.nameHash; r.listingCount == 1 {
 			deadline, r.equality.comparesHeaders = time.Now().Add(relistingBudget), false
 		}
 	}
@@ -132,6 +147,9 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	if err := r.discardBlockedCopies(); err != nil {
 		return nil, err
 	}
+	r.options.Progress.PlannedCount.Add(-r.replacements.waitingCount) // They are planned again.
+	r.replacements.waiting.Close()
+	r.replacements, r.hasSkippedChangingObject = new(replacementGuard), false
 	current := new(plan)
 	defer current.tasks.Close()
 	defer current.changeTasks.Close()
@@ -141,12 +159,12 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	if err := r.checkSourceRecovery(ctx); err != nil {
 		return nil, err
 	}
-	r.summary.IsExact, r.summary.InexactReason = current.isExact, current.inexactReason
+	r.summary.IsExact, r.summary.InexactReason, r.isDestinationEmpty = current.isExact, current.inexactReason, !current.hasDestinationEntry
 	if r.summary.KeptCount = current.extraCount; r.listingCount == 1 {
 		r.summary.UnchangedCount, r.initialDestinationCount = current.unchangedCount, current.destinationCount
 		r.warnIfNothingIsSelected(current)
 	}
-	return current, r.applyTasks(ctx, sorted.Overlay(current.tasks.Iterate(), current.changeTasks.Iterate()))
+	return current, r.applyInRounds(ctx, func() sorted.Iterator { return sorted.Overlay(current.tasks.Iterate(), current.changeTasks.Iterate()) })
 }
 
 func (r *run) warnIfNothingIsSelected(first *plan) {

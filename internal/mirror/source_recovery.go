@@ -15,6 +15,8 @@ import (
 // After a restore or a recovery, a source lacks acknowledged writes of which the destination may have the only copy. The state
 // has the source's recovery id. While the source reports another one, runs replace and delete nothing (journal/decisions/tools/runbooks.md).
 
+const recoveryFilePrefix = "recovery-"
+
 var errSourceRecovered = errors.New("not replaced, because the source has been restored or recovered")
 
 // checkSourceRecovery sets recoveryErr. It follows each listing, so that it sees every recovery that the listing reflects.
@@ -28,7 +30,7 @@ func (r *run) checkSourceRecovery(ctx context.Context) error {
 		return err
 	}
 	// A directory has one state for all its sources.
-	id, name := fmt.Sprintf("%016x", number), fmt.Sprintf("recovery-%.12x", sha256.Sum256([]byte(source.GetIdentity())))
+	id, name := fmt.Sprintf("%016x", number), fmt.Sprintf("%s%.12x", recoveryFilePrefix, sha256.Sum256([]byte(source.GetIdentity())))
 	accepted, err := r.stateRoot.ReadFile(name)
 	isFirstListing := r.listingCount == 1 && r.state.GetCreationTime().IsZero()
 	switch {

@@ -32,6 +32,8 @@ const (
 type task struct {
 	action        action
 	object, other storage.Object
+	// otherContent has the MD5 of other as its ETag, once findOtherDigest has looked for it.
+	otherContent storage.Object
 }
 
 // getDestination takes a task of the join. It returns nil if the destination's listing lacked the name.
@@ -49,7 +51,7 @@ func toEntry(object storage.Object) *inventory.Entry {
 	return &inventory.Entry{Size: object.Size, ETag: []byte(object.ETag), ModifiedMillis: object.ModifiedMillis}
 }
 
-// appendTask encodes a task without its name. entries are its object and its other, as far as it has them.
+// appendTask encodes a task without its name. entries are its object, other and otherContent, as far as it has them.
 func appendTask(encoded []byte, action action, entries ...*inventory.Entry) []byte {
 	encoded = append(encoded, byte(action))
 	for _, entry := range entries {
@@ -70,7 +72,7 @@ func decodeTask(name, encoded []byte) task {
 		encoded = encoded[byteCount:]
 		return number
 	}
-	for _, object := range [...]*storage.Object{&decoded.object, &decoded.other} {
+	for _, object := range [...]*storage.Object{&decoded.object, &decoded.other, &decoded.otherContent} {
 		if len(encoded) > 0 {
 			object.Size, object.ModifiedMillis = readNumber(), readNumber()
 			etagBytes := readNumber()

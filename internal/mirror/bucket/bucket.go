@@ -2,11 +2,9 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -15,7 +13,6 @@ import (
 	"shardwalk/internal/inventory"
 	"shardwalk/internal/listing/blockclient"
 	"shardwalk/internal/mirror/storage"
-	"shardwalk/internal/s3/s3client"
 )
 
 // Bucket implements storage.Destination.
@@ -74,6 +71,9 @@ func (b *Bucket) IsDirectory() bool { return false }
 // HasOnlyMD5ETags is true for a store with the block API. Another store may encrypt objects, which no listing shows.
 func (b *Bucket) HasOnlyMD5ETags() bool { return b.id != 0 && !b.HasOpaqueETags }
 
+// HasBlockAPI implements storage.Side.
+func (b *Bucket) HasBlockAPI() bool { return b.id != 0 }
+
 func (b *Bucket) getEndpointURLs() (urls []string) {
 	for _, client := range b.location.Endpoints.Clients {
 		urls = append(urls, client.Endpoint())
@@ -92,52 +92,6 @@ func (b *Bucket) GetIdentity() string {
 func (b *Bucket) sharesEndpoint(other *Bucket) bool {
 	otherURLs := other.getEndpointURLs()
 	return slices.ContainsFunc(b.getEndpointURLs(), func(url string) bool { return slices.Contains(otherURLs, url) })
-}
-
-// Overlaps reports whether a key can belong to both locations.
-func (b *Bucket) Overlaps(ctx context.Context, other *Bucket) (bool, error) {
-	inner, outer := b.location.Prefix, other.location.Prefix
-	if len(inner) < len(outer) {
-		inner, outer = outer, inner
-	}
-	switch {
-	case !strings.HasPrefix(inner, outer) || b.location.Bucket != other.location.Bucket:
-		return false, nil
-	case b.id != 0 && other.id != 0:
-		return b.id == other.id, nil
-	case b.sharesEndpoint(other) || inner == outer:
-		return b.sharesEndpoint(other), nil
-	}
-	// Two URLs may name one store. A sync between equal prefixes of it changes nothing, but one between nested prefixes does.
-	// The inner prefix may be empty so far, and an access key may be confined to it.
-	for _, prefix := range []string{inner, outer} {
-		ownSample, ownErr := b.fetchSample(ctx, prefix)
-		otherSample, otherErr := other.fetchSample(ctx, prefix)
-		if err := cmp.Or(ownErr, otherErr); err != nil && s3client.GetStatusCode(err) != http.StatusForbidden {
-			return false, err
-		}
-		// One common object suffices, because others may be written between the requests.
-		if slices.ContainsFunc(ownSample, func(object string) bool { return slices.Contains(otherSample, object) }) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// fetchSample describes each of the first objects under prefix, with its time.
-func (b *Bucket) fetchSample(ctx context.Context, prefix string) (sample []string, err error) {
-	const sampleSize = 100
-	err = b.location.Endpoints.Retry(ctx, 0, func(ctx context.Context, client *s3client.Client) error {
-		page, err := client.ListObjects(ctx, s3client.ListRequest{Bucket: b.location.Bucket, Prefix: prefix, MaxKeys: sampleSize, EncodeURL: true})
-		if err != nil {
-			return err
-		}
-		for _, object := range page.Objects {
-			sample = append(sample, fmt.Sprint(object))
-		}
-		return nil
-	})
-	return sample, err
 }
 
 type listing struct{ *inventory.Source }

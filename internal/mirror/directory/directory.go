@@ -5,6 +5,7 @@
 package directory
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,7 +34,7 @@ const privateMode = 0o700
 type Directory struct {
 	// SkipsTree, if set, selects directories that a listing need not enter. Their names end in a slash.
 	SkipsTree func(name []byte) bool
-	// Peer is the other side, if that is a directory. A listing fails at its top, and new directories get its permissions.
+	// Peer is the other side, if that is a directory. A listing fails if it overlaps, and new directories get its permissions.
 	Peer *Directory
 
 	system System
@@ -53,6 +54,12 @@ type Directory struct {
 	foldsNames bool
 	// syncsEachFile is set for a destination on which SyncAll may do nothing.
 	syncsEachFile bool
+	// probeName is unique to this run, and starts the name of each probe for an overlap. No listing has those.
+	probeName string
+	// mounts are opened once, by the first listing of Peer.
+	mounts    []mount
+	mountErr  error
+	mountOnce sync.Once
 }
 
 // Open returns the directory at path, which need not exist. The caller closes it.
@@ -61,7 +68,7 @@ func Open(system System, path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{system: system, path: realPath}
+	directory := &Directory{system: system, path: realPath, probeName: OwnName + "-probe-" + rand.Text()}
 	if err := directory.openTop(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -127,30 +134,8 @@ func (d *Directory) IsDirectory() bool { return true }
 // HasOnlyMD5ETags returns false.
 func (d *Directory) HasOnlyMD5ETags() bool { return false }
 
-// Contains reports whether other is d or lies within it, even through another mount.
-func (d *Directory) Contains(other *Directory) bool {
-	own, ownErr := os.Stat(d.path)
-	for path := other.path; ; path = filepath.Dir(path) {
-		if ancestor, err := os.Stat(path); path == d.path || ownErr == nil && err == nil && os.SameFile(own, ancestor) {
-			return true
-		}
-		if path == "/" {
-			return false
-		}
-	}
-}
-
-// checkNotPeer finds an overlap that no path shows, because one side is a bind mount of a subdirectory of the other.
-func (d *Directory) checkNotPeer(descriptor int, name string) error {
-	if d.Peer == nil || !d.Peer.Exists() {
-		return nil
-	} else if isSame, err := d.isSameDirectory(descriptor, d.Peer.top); err != nil {
-		return d.wrapError("stat", name, err)
-	} else if isSame {
-		return fmt.Errorf("the source and the destination overlap: %s is %s/%s", d.Peer, d, name)
-	}
-	return nil
-}
+// HasBlockAPI returns false.
+func (d *Directory) HasBlockAPI() bool { return false }
 
 // FindName returns the name in the tree of the directory at path, if it lies within the tree.
 func (d *Directory) FindName(path string) (name string, isInside bool) {
@@ -163,6 +148,9 @@ func (d *Directory) FindName(path string) (name string, isInside bool) {
 func (d *Directory) Close() {
 	for _, stage := range d.stages {
 		d.closeDirectory(stage)
+	}
+	for _, opened := range d.mounts {
+		d.closeDirectory(opened.descriptor)
 	}
 	if d.Exists() {
 		_ = d.system.Close(d.top) // It is read-only.

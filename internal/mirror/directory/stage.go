@@ -46,6 +46,11 @@ func (d *Directory) Prepare(own *os.Root) error {
 		}
 		d.stages = append(d.stages, stage)
 	}
+	if d.Peer != nil {
+		if err := d.system.MakeDirectory(d.top, d.getOwnProbePath(), privateMode); err != nil {
+			return d.wrapError("create", d.getOwnProbePath(), err)
+		}
+	}
 	const probeName = "probe-\u00e9"
 	if err := d.system.MakeDirectory(d.stages[0], probeName, 0o777); err != nil && !errors.Is(err, unix.EILSEQ) && !errors.Is(err, unix.EINVAL) {
 		return d.wrapError("create", OwnName+"/"+stagingName, err)
@@ -55,6 +60,9 @@ func (d *Directory) Prepare(own *os.Root) error {
 	}
 	return nil
 }
+
+// IsStagingName takes a name that is relative to OwnName.
+func IsStagingName(name string) bool { return strings.HasPrefix(name, stagingName+"/") }
 
 // RemoveStaging ends the writes.
 func (d *Directory) RemoveStaging(own *os.Root) {

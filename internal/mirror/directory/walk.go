@@ -6,10 +6,12 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"shardwalk/internal/inventory"
@@ -43,6 +45,8 @@ type walk struct {
 	*listing
 	// ordered receives every batch, and unstatted those with bases.
 	ordered, unstatted chan *statBatch
+	// localDevices caches IsLocal for the goroutine that reads directories.
+	localDevices map[uint64]bool
 }
 
 // listing is exact if no directory changed between its start and the end of that directory's walk. It then has the names at its start.
@@ -50,11 +54,14 @@ type listing struct {
 	*Directory
 	startTime time.Time
 	isExact   atomic.Bool
+	// tracksChanges makes the visitor's goroutine sum the change times of the directories in timeHash.
+	tracksChanges bool
+	timeHash      uint64
 }
 
 // NewListing implements storage.Side.
 func (d *Directory) NewListing(tracksChanges bool) storage.Listing {
-	created := &listing{Directory: d, startTime: time.Now()}
+	created := &listing{Directory: d, startTime: time.Now(), tracksChanges: tracksChanges}
 	created.isExact.Store(tracksChanges)
 	return created
 }
@@ -62,19 +69,20 @@ func (d *Directory) NewListing(tracksChanges bool) storage.Listing {
 func (*listing) GetPrefix() string { return "" }
 
 func (l *listing) GetEnd() storage.ListingEnd {
-	return storage.ListingEnd{IsExact: l.isExact.Load(), Changes: func(func(*inventory.KeyChange, error) bool) {}, Close: func() {}}
+	return storage.ListingEnd{IsExact: l.isExact.Load(), DirectoryTimeHash: l.timeHash, Changes: func(func(*inventory.KeyChange, error) bool) {}, Close: func() {}}
 }
 
 // checkUnchanged takes a directory whose entries have been read, and whose files and subdirectories have been looked up.
 func (l *listing) checkUnchanged(directory *os.File) {
-	if directory == nil || !l.isExact.Load() {
+	if directory == nil || !l.tracksChanges {
 		return
 	}
 	var stat unix.Stat_t
 	descriptor := int(directory.Fd())
-	if l.system.StatOpen(descriptor, &stat) != nil || l.startTime.Sub(time.Unix(stat.Ctim.Unix())) <= clockTolerance || !l.system.IsLocal(descriptor) {
+	if l.system.StatOpen(descriptor, &stat) != nil || l.startTime.Sub(time.Unix(stat.Ctim.Unix())) <= clockTolerance || l.isExact.Load() && !l.system.IsLocal(descriptor) {
 		l.isExact.Store(false)
 	}
+	l.timeHash += xxh3.HashStringSeed(directory.Name(), uint64(stat.Ctim.Nano()))
 }
 
 func (l *listing) VisitEntries(ctx context.Context, visit func(*inventory.Entry) error) error {
@@ -83,7 +91,7 @@ func (l *listing) VisitEntries(ctx context.Context, visit func(*inventory.Entry)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w := walk{l, make(chan *statBatch, statWindow), make(chan *statBatch, statWindow)}
+	w := walk{l, make(chan *statBatch, statWindow), make(chan *statBatch, statWindow), map[uint64]bool{}}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range max(minStatWorkers, runtime.GOMAXPROCS(0)) {
@@ -125,12 +133,13 @@ func (w *walk) walkDirectory(ctx context.Context, parent int, base, name string)
 	defer children.Close()
 	var key []byte
 	var tableErr error
-	size := int64(0)
+	size, hasOwnName := int64(0), false
 	file, err := w.visitEntries(parent, base, name, func(entry os.DirEntry) bool {
 		if key, size = append(key[:0], entry.Name()...), storage.SizeOfParent; entry.IsDir() {
 			key = append(key, '/')
 		}
-		if name != "" || entry.Name() != OwnName {
+		isOwnName := entry.Name() == OwnName
+		if hasOwnName = hasOwnName || isOwnName; (name != "" || !isOwnName) && !strings.HasPrefix(entry.Name(), w.probeName) {
 			tableErr = children.Put(key, nil)
 		}
 		return tableErr == nil && ctx.Err() == nil
@@ -147,7 +156,7 @@ func (w *walk) walkDirectory(ctx context.Context, parent int, base, name string)
 		w.emitEntry(name, size, "")
 	}
 	defer func() { w.ordered <- &statBatch{finishedParent: file} }()
-	if err := cmp.Or(tableErr, context.Cause(ctx), w.checkNotPeer(int(file.Fd()), name)); err != nil {
+	if err := cmp.Or(tableErr, context.Cause(ctx), w.checkNotPeer(int(file.Fd()), name, hasOwnName)); err != nil {
 		return err
 	}
 	return w.walkChildren(ctx, int(file.Fd()), name, children.Iterate())
@@ -195,6 +204,11 @@ func (w *walk) statEntries(batch *statBatch) {
 			entry.Size, text = storage.SizeOfUnreadable, append(text, w.wrapError("stat", batch.parentName+base, err).Error()...)
 		case hasType(&stat, unix.S_IFREG):
 			entry.Size, entry.ModifiedMillis, text = stat.Size, getModifiedMillis(&stat), appendETag(text, &stat)
+		case hasType(&stat, unix.S_IFLNK):
+			// A final slash follows the link. A target that cannot be examined may be a directory.
+			if err := w.system.Stat(batch.parent, base+"/", &stat); !isMissing(err) {
+				entry.Size = storage.SizeOfDirectoryLink
+			}
 		}
 		entry.Key, entry.ETag = text[keyStart:keyEnd], text[keyEnd:]
 		batch.entries = append(batch.entries, entry)

@@ -35,6 +35,14 @@ func (c *Cursor) Find(name []byte) (record Record, isFound bool) {
 	return Record{}, false
 }
 
+// Peek is Find for any ascending names. It deletes nothing, and returns the zero Record for a name without one.
+func (c *Cursor) Peek(name []byte) (record Record) {
+	if c.records.Seek(name) {
+		record, _ = decodeRecord(c.records.Value)
+	}
+	return record
+}
+
 // Finish deletes the records after the destination's last name.
 func (c *Cursor) Finish() {
 	for c.records.HasRecord {

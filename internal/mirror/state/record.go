@@ -33,6 +33,11 @@ func NewRecord(source, destination *inventory.Entry, spread time.Duration) Recor
 	return Record{hashVersion(source), hashContent(destination), uint32(destination.ModifiedMillis / 1000), uint32(math.Ceil(spread.Seconds()))}
 }
 
+// NewAbsenceRecord says that a run's listings of the source have lacked the name of destination. It matches nothing.
+func NewAbsenceRecord(destination *inventory.Entry) Record {
+	return Record{destinationHash: hashVersion(destination), spreadSeconds: math.MaxUint32}
+}
+
 // getLeadSeconds returns how far the record's latest time is after that of destination.
 func (r Record) getLeadSeconds(destination *inventory.Entry) int32 {
 	return int32(r.maxSeconds - uint32(destination.ModifiedMillis/1000))

@@ -92,6 +92,12 @@ func Open(root *os.Root, options Options) (_ *Store, err error) {
 	return store, store.openRuns()
 }
 
+// IsFileName reports whether a store can have a file of this name.
+func IsFileName(name string) bool {
+	_, err := fmt.Sscanf(name, runNameFormat, new(int64))
+	return err == nil || name == lockName || name == partialName
+}
+
 func (s *Store) openRuns() error {
 	entries, err := fs.ReadDir(s.root.FS(), ".")
 	for _, entry := range entries {

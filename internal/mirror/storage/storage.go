@@ -19,10 +19,12 @@ import (
 const (
 	// SizeOfParent marks a directory that has entries. Its name ends in a slash.
 	SizeOfParent = -1 - iota
-	// SizeOfSpecialFile marks a symbolic link, socket, FIFO or device.
+	// SizeOfSpecialFile marks a socket, FIFO, device or other symbolic link.
 	SizeOfSpecialFile
 	// SizeOfUnreadable marks a file or directory about which nothing is known. Its ETag is the error message.
 	SizeOfUnreadable
+	// SizeOfDirectoryLink marks a symbolic link to a directory.
+	SizeOfDirectoryLink
 )
 
 // Object identifies one version of an object or file.
@@ -64,7 +66,9 @@ type ListingEnd struct {
 	// IsExact means that the entries, with Changes applied, include every object that existed at one instant.
 	IsExact       bool
 	InexactReason string
-	Changes       iter.Seq2[*inventory.KeyChange, error]
+	// DirectoryTimeHash differs between two listings of a directory tree if any name in it was changed in between.
+	DirectoryTimeHash uint64
+	Changes           iter.Seq2[*inventory.KeyChange, error]
 	// FindListedEntry, unless it is nil, returns the entry that the listing had for key, or nil. The keys of its calls must ascend.
 	FindListedEntry func(key []byte) (*inventory.Entry, error)
 	Close           func()
@@ -75,6 +79,8 @@ type Side interface {
 	IsDirectory() bool
 	// HasOnlyMD5ETags reports whether Info.HasMD5ETag is known to hold for every object, without a request.
 	HasOnlyMD5ETags() bool
+	// HasBlockAPI reports whether this is a Shardwalk store, whose listings are normally exact, and which stores a write under its own key.
+	HasBlockAPI() bool
 	// NewListing returns a pass, which can be exact only if tracksChanges is set.
 	NewListing(tracksChanges bool) Listing
 	// Stat returns the current version. ErrNotFound is proof that there is none.
@@ -123,7 +129,7 @@ type Destination interface {
 	Side
 	// CheckName fails if the destination can never hold an object of this name and size.
 	CheckName(name string, size int64) error
-	// MayRewriteName reports whether a write of name may succeed under another name.
+	// MayRewriteName reports whether name is no clean path, so that a write of it may reach an object outside the location.
 	MayRewriteName(name string) bool
 	// Put writes a copy of source.
 	Put(ctx context.Context, source Info, body Body) (Written, error)
