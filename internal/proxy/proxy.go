@@ -181,6 +181,9 @@ func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	defer p.metrics.forwarded.WithLabelValues(string(reason)).Inc()
 	writer.Header()[RouteHeader] = []string{RouteForwarded}
+	if parser := p.cluster.getParser(); parser != nil {
+		parser.IdentifyClient(request)
+	}
 	err := p.forwarder.Forward(writer, request)
 	if err == nil {
 		// A short response is still buffered, so its client cannot have sent the next request.

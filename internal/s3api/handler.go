@@ -184,6 +184,9 @@ func (h *Handler) authenticateRequest(r *request) (*operation, error) {
 	}
 	h.options.Usage.RecordUse(r.identity.AccessKeyID, r.stream.createdAt)
 	setConnectionOwner(r.ctx, r.identity.AccessKeyID)
+	if r.http.ContentLength == 0 && r.http.Header[ProxiedHeader] != nil {
+		r.stream.stallTimeout = proxiedStallTimeout
+	}
 	h.recordClientClock(r)
 	return selected, routingErr
 }

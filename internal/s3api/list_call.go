@@ -44,9 +44,7 @@ func (p *ListingParser) Parse(writer http.ResponseWriter, httpRequest *http.Requ
 	if err != nil || listVariantParsers[selected.name] == nil {
 		return nil
 	}
-	if httpRequest.Header.Get("Authorization") == "" {
-		r.http = httpRequest.Clone(r.ctx) // Authenticate adds the parameters of a presigned URL to the header.
-	}
+	r.http = cloneIfPresigned(httpRequest)
 	if r.identity, err = p.handler.options.Verifier.Authenticate(r.http); err != nil || selected.validate(r) != nil {
 		return nil
 	}

@@ -216,9 +216,9 @@ func (r *request) sendPieces(pieces [][]byte) error {
 	return r.stream.writePieces(pieces)
 }
 
-// canGather reports whether the pieces of a body reach the socket unchanged.
+// canGather reports whether the pieces of a body reach the socket unchanged. Package httpserver must see the writes of an unauthenticated request.
 func (r *request) canGather() bool {
-	return r.stream.socket != nil && r.http.TLS == nil && r.stream.session == nil
+	return r.identity.AccessKeyID != "" && r.stream.socket != nil && r.http.TLS == nil && r.stream.session == nil
 }
 
 func sumSizes(pieces [][]byte) (size int) {

@@ -17,8 +17,10 @@ const (
 	idleTimeout = 2 * time.Minute
 )
 
-// NewServer returns a server for handler that bounds the size of headers and the time to
-// send them. Handler sets the deadlines of bodies; the caller bounds the number of connections.
+// NewServer returns a server for handler that bounds the size of headers. The caller bounds the number of connections.
+//
+// A connection has a deadline in every state. ReadTimeout and WriteTimeout cover what net/http reads and writes by itself,
+// such as the rest of a refused body. A handler replaces them before each transfer that may begin or end later.
 //
 // It serves only HTTP/1.1. In HTTP/2, uploads that wait for admission use up the flow-control window that they
 // share with the admitted ones, and the state of the socket does not show that a client abandoned a request.
@@ -28,6 +30,7 @@ func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler: liveness.TrackRequests(removeImpliedHeaders(truncateHTSlibAborts(handler))), Protocols: protocols,
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: addConnection,
+		ReadTimeout: headerTimeout + discardTimeout, WriteTimeout: stallTimeout, DisableGeneralOptionsHandler: true,
 	}
 }
 
@@ -37,9 +40,16 @@ type socketKey struct{}
 // ownerKey is the context key of a request's connection, above its TLS.
 type ownerKey struct{}
 
-// setConnectionOwner tells package httpserver whose signature the connection of ctx has carried.
+// ownedConnection is a connection of package httpserver, which evicts stalled requests that are not authenticated.
+type ownedConnection interface {
+	SetOwner(accessKeyID string)
+	GetRequestOwner() string
+	AllowStall(allowance time.Duration)
+}
+
+// setConnectionOwner tells package httpserver whose signature the request of ctx has.
 func setConnectionOwner(ctx context.Context, accessKeyID string) {
-	if connection, hasOwner := ctx.Value(ownerKey{}).(interface{ SetOwner(string) }); hasOwner {
+	if connection, hasOwner := ctx.Value(ownerKey{}).(ownedConnection); hasOwner {
 		connection.SetOwner(accessKeyID)
 	}
 }

@@ -85,9 +85,6 @@ func (s *clientStream) initialize(writer http.ResponseWriter, httpRequest *http.
 	s.ctx = httpRequest.Context()
 	s.socket, s.session = GetSocket(httpRequest.Context()), ticket.GetSession(httpRequest.Context())
 	s.stallAllowance, s.stallTimeout = evictionStallTime, stallTimeout
-	if httpRequest.ContentLength == 0 && httpRequest.Header[ProxiedHeader] != nil {
-		s.stallTimeout = proxiedStallTimeout
-	}
 	if httpRequest.ContentLength == 0 {
 		s.readErr = io.EOF
 	}

@@ -17,6 +17,8 @@ const (
 	// The rest of a rejected body is discarded within these limits, which cover the parts of all common clients.
 	maxDiscardedBytes = 64 << 20
 	discardTimeout    = 10 * time.Second
+	// A client must send minProgressBytes in each stallTimeout for which it is waited for, as on a node.
+	minProgressBytes = 32 << 10
 )
 
 var errAttemptEnded = errors.New("the request is no longer being sent on this connection")
@@ -31,8 +33,13 @@ type requestBody struct {
 	// hasFailed is set if the client broke off or stalled, and isBrokenOff only in the first case.
 	hasFailed, isBrokenOff atomic.Bool
 
-	// readMutex is held during each read of source.
-	readMutex sync.Mutex
+	// onProgress, if set, follows each minProgressBytes of a body that is streamed to a node.
+	onProgress func()
+
+	// readMutex is held during each read of source. It guards the bytes read, and the time waited, since the last progress.
+	readMutex     sync.Mutex
+	progressBytes int
+	stallTime     time.Duration
 
 	mutex                sync.Mutex // guards the fields below
 	activeReader         *bodyReader
@@ -139,8 +146,14 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	if !isBorrower {
 		return 0, errAttemptEnded
 	}
-	b.setDeadline(stallTimeout)
+	b.setDeadline(stallTimeout - b.stallTime)
+	start := time.Now()
 	size, err := b.source.Read(buffer)
+	if b.progressBytes, b.stallTime = b.progressBytes+size, b.stallTime+time.Since(start); b.progressBytes >= minProgressBytes {
+		if b.progressBytes, b.stallTime = 0, 0; b.onProgress != nil && !b.isBuffered {
+			b.onProgress()
+		}
+	}
 	b.recordResult(err)
 	return size, err
 }

@@ -74,6 +74,7 @@ func (r *responseRelay) copyResponse(request *http.Request, response *http.Respo
 				body = document
 			}
 		}
+		s3api.RecordNodeResponse(request, response)
 		copyResponseHeader(r.writer.Header(), response.Header)
 		_ = r.controller.SetWriteDeadline(time.Now().Add(stallTimeout)) // It fails only where the write does too, or needs no deadline.
 		r.writer.WriteHeader(response.StatusCode)

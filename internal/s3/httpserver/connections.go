@@ -5,7 +5,6 @@ import (
 	"container/list"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,9 @@ const (
 // without a request for longest, so idle clients and clients that stall in their headers cannot lock others
 // out. If all connections are busy, the server stops accepting, and asks clients to close theirs in turn.
 // Both affect the owner with the most connections first, so that one access key cannot take those of the others.
+//
+// A request without a verified signature keeps its connection at the limit only while the server works on it: it is
+// evicted once it has waited for its client for minEvictionAge, and a series of such requests loses its keep-alive.
 type connectionLimiter struct {
 	// slots has one element for each open connection.
 	slots chan struct{}
@@ -48,24 +50,6 @@ type connectionLimiter struct {
 
 // connectionKey is the context key of a request's connection.
 type connectionKey struct{}
-
-type ownedConnection interface{ getOwner() string }
-
-// ownership names the access key whose signature a connection has last carried. It is empty until then,
-// so a client that only claims a key costs that key no connection.
-type ownership struct{ owner atomic.Value }
-
-// SetOwner is called by a handler once it has verified a signature. It finds the method on the connection of its ConnContext.
-func (o *ownership) SetOwner(accessKeyID string) {
-	if o.getOwner() != accessKeyID {
-		o.owner.Store(strings.Clone(accessKeyID))
-	}
-}
-
-func (o *ownership) getOwner() string {
-	owner, _ := o.owner.Load().(string)
-	return owner
-}
 
 type inactiveConnection struct {
 	connection net.Conn
@@ -116,8 +100,11 @@ func (l *connectionLimiter) acquireSlot() bool {
 		if time.Since(l.countTime) >= minEvictionAge/10 {
 			l.countTime = time.Now()
 			l.largestOwner.Store(l.findLargestOwner())
+			l.evictStalledRequests()
 		}
-		l.evictOldest(minEvictionAge)
+		if len(l.slots) == cap(l.slots) {
+			l.evictOldest(minEvictionAge)
+		}
 		select {
 		case l.slots <- struct{}{}:
 			return true
@@ -133,7 +120,7 @@ func (l *connectionLimiter) findLargestOwner() (largest string) {
 	defer l.mutex.Unlock()
 	counts := map[string]int{}
 	for connection := range l.connections {
-		owner := connection.(ownedConnection).getOwner()
+		owner := getOwnership(connection).getOwner()
 		if counts[owner]++; counts[owner] > counts[largest] {
 			largest = owner
 		}
@@ -142,15 +129,18 @@ func (l *connectionLimiter) findLargestOwner() (largest string) {
 }
 
 func (l *connectionLimiter) belongsToLargestOwner(connection net.Conn) bool {
-	return l.largestOwner.Load() == connection.(ownedConnection).getOwner()
+	return l.largestOwner.Load() == getOwnership(connection).getOwner()
 }
 
 // wrapHandler ends keep-alive while a connection waits. Clients that send one request after another are never
 // idle for minEvictionAge, so they would otherwise exclude all others for as long as they run.
 func (l *connectionLimiter) wrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if l.isWaiting.Load() && l.belongsToLargestOwner(request.Context().Value(connectionKey{}).(net.Conn)) && l.closeLimit.Allow() {
-			writer.Header().Set("Connection", "close")
+		if l.isWaiting.Load() {
+			connection := request.Context().Value(connectionKey{}).(net.Conn)
+			if getOwnership(connection).getAnonymousTime() >= minEvictionAge || l.belongsToLargestOwner(connection) && l.closeLimit.Allow() {
+				writer.Header().Set("Connection", "close")
+			}
 		}
 		next.ServeHTTP(writer, request)
 	})
@@ -172,10 +162,26 @@ func (l *connectionLimiter) evictOldest(minAge time.Duration) bool {
 	if selected == nil {
 		return false
 	}
-	oldest := l.inactive.Remove(selected).(inactiveConnection).connection
-	l.connections[oldest] = nil
-	closeSocket(oldest)
+	l.evictLocked(l.inactive.Remove(selected).(inactiveConnection).connection)
 	return true
+}
+
+// evictStalledRequests closes the connections whose requests are not authenticated, and have waited for their clients for minEvictionAge.
+func (l *connectionLimiter) evictStalledRequests() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for connection, element := range l.connections {
+		if element == nil && getOwnership(connection).getStallTime() >= minEvictionAge {
+			l.evictLocked(connection)
+		}
+	}
+}
+
+// evictLocked releases the slot at once, because net/http lingers for 500 ms after a request with an unread body.
+func (l *connectionLimiter) evictLocked(connection net.Conn) {
+	closeSocket(connection)
+	delete(l.connections, connection)
+	<-l.slots
 }
 
 // closeSocket skips the TLS close notification, whose write could block.

@@ -18,6 +18,8 @@ const (
 	freeHeaderLines   = 100
 	sharedHeaderLines = 200_000
 	handshakeTimeout  = 20 * time.Second
+	// idleWriteTimeout exceeds the wait for a request. It bounds what TLS writes during that wait, such as the reply to a key update.
+	idleWriteTimeout = 3 * time.Minute
 )
 
 // lineLimitListener bounds the header lines of its connections. It serves TLS itself, to see their plaintext.
@@ -51,10 +53,25 @@ type lineLimitConnection struct {
 	// lineCount is that of the current request. hasLineText is set once the current line is known not to be empty.
 	lineCount                     int64
 	hasLineText, isHeaderComplete bool
+	// hasReadDeadline is false only for the read with which net/http detects a close after the end of a request.
+	hasReadDeadline atomic.Bool
 }
 
-func (c *lineLimitConnection) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
+func (c *lineLimitConnection) SetReadDeadline(deadline time.Time) error {
+	c.hasReadDeadline.Store(!deadline.IsZero())
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+func (c *lineLimitConnection) Write(data []byte) (int, error) {
+	return c.measureWait(c.Conn.Write, data)
+}
+
+func (c *lineLimitConnection) Read(buffer []byte) (size int, err error) {
+	if c.hasReadDeadline.Load() {
+		size, err = c.measureWait(c.Conn.Read, buffer)
+	} else {
+		size, err = c.Conn.Read(buffer)
+	}
 	for index := 0; index < size && !c.isHeaderComplete; index++ {
 		if buffer[index] != '\n' {
 			c.hasLineText = c.hasLineText || buffer[index] != '\r'
@@ -69,6 +86,9 @@ func (c *lineLimitConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *lineLimitConnection) trackState(state http.ConnState) {
+	if c.trackRequest(state); state == http.StateIdle && c.listener.tlsConfig != nil {
+		_ = c.SetWriteDeadline(time.Now().Add(idleWriteTimeout)) // It fails only on a closed connection.
+	}
 	if c.isHeaderComplete = state == http.StateActive; !c.isHeaderComplete {
 		c.listener.sharedLineCount.Add(-max(0, c.lineCount-freeHeaderLines))
 		c.lineCount, c.hasLineText = 0, false
@@ -91,7 +111,7 @@ type tlsConnection struct{ *lineLimitConnection }
 // ConnectionState performs the handshake. net/http calls it once, before its first read, to set Request.TLS.
 func (c tlsConnection) ConnectionState() tls.ConnectionState {
 	secured := c.Conn.(*tls.Conn)
-	if err := cmp.Or(c.SetDeadline(time.Now().Add(handshakeTimeout)), secured.Handshake(), c.SetDeadline(time.Time{})); err != nil {
+	if err := cmp.Or(c.SetDeadline(time.Now().Add(handshakeTimeout)), secured.Handshake(), c.SetDeadline(time.Now().Add(idleWriteTimeout))); err != nil {
 		if headerErr, isHeaderErr := errors.AsType[tls.RecordHeaderError](err); isHeaderErr && headerErr.Conn != nil {
 			_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 		}

@@ -129,15 +129,15 @@ func TestLargestOwnerLosesItsConnectionsFirst(t *testing.T) {
 		const limit = 8
 		limiter := newConnectionLimiter(limit)
 		var connections []*lineLimitConnection
-		connect := func(owner string) {
+		connect := func(owner string) *lineLimitConnection {
 			socket, _ := net.Pipe()
 			connection := &lineLimitConnection{Conn: socket, socket: socket}
 			limiter.trackState(connection, http.StateNew)
 			connection.SetOwner(owner)
-			connections = append(connections, connection)
+			return connection
 		}
 		for index := range limit {
-			connect([]string{"lister", "flood"}[min(index/2, 1)])
+			connections = append(connections, connect([]string{"lister", "flood"}[min(index/2, 1)]))
 		}
 		go connect("newcomer")
 		synctest.Wait()

@@ -1,0 +1,52 @@
+package s3api
+
+import (
+	"context"
+	"net/http"
+)
+
+// This file has what a proxy learns of the sender of a request that it forwards. It has the secrets of only some keys.
+
+// otherKeysOwner owns the connections of all access keys whose secrets a proxy lacks.
+const otherKeysOwner = "other keys"
+
+// IdentifyClient records the owner of httpRequest, if the parser's verifier accepts its signature. It leaves httpRequest unchanged.
+func (p *ListingParser) IdentifyClient(httpRequest *http.Request) {
+	if GetRequestOwner(httpRequest.Context()) != "" {
+		return
+	}
+	if identity, err := p.handler.options.Verifier.Authenticate(cloneIfPresigned(httpRequest)); err == nil {
+		setConnectionOwner(httpRequest.Context(), identity.AccessKeyID)
+	}
+}
+
+// cloneIfPresigned precedes Authenticate, which adds the parameters of a presigned URL to the header.
+func cloneIfPresigned(httpRequest *http.Request) *http.Request {
+	if httpRequest.Header.Get("Authorization") == "" {
+		return httpRequest.Clone(httpRequest.Context())
+	}
+	return httpRequest
+}
+
+// GetRequestOwner returns the owner of the request of ctx, or "" if it is not known to be authentic.
+func GetRequestOwner(ctx context.Context) string {
+	if connection, hasOwner := ctx.Value(ownerKey{}).(ownedConnection); hasOwner {
+		return connection.GetRequestOwner()
+	}
+	return ""
+}
+
+// RecordNodeResponse counts httpRequest as authentic if response is the success of an S3 operation. Only a preflight needs no signature for that.
+func RecordNodeResponse(httpRequest *http.Request, response *http.Response) {
+	isAuthentic := response.StatusCode < http.StatusBadRequest && response.Header["X-Amz-Request-Id"] != nil && httpRequest.Method != http.MethodOptions
+	if isAuthentic && GetRequestOwner(httpRequest.Context()) == "" {
+		setConnectionOwner(httpRequest.Context(), otherKeysOwner)
+	}
+}
+
+// RecordUploadProgress protects the upload of ctx, of which a node has not yet said whether it is authentic, like one on a node.
+func RecordUploadProgress(ctx context.Context) {
+	if connection, hasOwner := ctx.Value(ownerKey{}).(ownedConnection); hasOwner {
+		connection.AllowStall(maxEvictionStallTime)
+	}
+}
