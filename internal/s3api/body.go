@@ -38,7 +38,7 @@ func (r *request) openContent(required *checksumAlgorithm) (object.Body, error) 
 	}
 	// The JavaScript SDK presigns without a body, and adds the checksum of that empty body to the URL.
 	// It also names the algorithm, which it does not for a checksum that its caller has supplied.
-	if claim.value == emptyCRC32 && r.query.Get("x-amz-checksum-crc32") == emptyCRC32 && r.query.Has("x-amz-sdk-checksum-algorithm") {
+	if claim.value == emptyCRC32 && r.query.Get("x-amz-checksum-crc32") == emptyCRC32 && r.query.Has("x-amz-sdk-checksum-algorithm") && r.query.Has("X-Amz-Algorithm") {
 		claim = checksumClaim{}
 	}
 	if claim.algorithm = cmp.Or(claim.algorithm, required); required != nil && claim.algorithm != required {

@@ -3,12 +3,12 @@ package s3api
 import (
 	"encoding/xml"
 	"net/http"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/bucket"
 )
 
@@ -19,11 +19,7 @@ const (
 	maxCORSDocumentBytes = bucket.MaxSettingSize
 )
 
-var (
-	corsMethods = []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete, http.MethodHead}
-	// headerNamePattern is the token of RFC 9110, which includes the wildcard.
-	headerNamePattern = regexp.MustCompile("^[-!#$%&'*+.^_`|~0-9A-Za-z]+$")
-)
+var corsMethods = []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete, http.MethodHead}
 
 // corsConfiguration is the document of PutBucketCors and GetBucketCors.
 type corsConfiguration struct {
@@ -109,7 +105,7 @@ func (c *corsRule) normalize(number int) error {
 }
 
 func isHeaderPattern(name string, maxWildcardCount int) bool {
-	return headerNamePattern.MatchString(name) && strings.Count(name, "*") <= maxWildcardCount
+	return sigv4.HeaderNamePattern.MatchString(name) && strings.Count(name, "*") <= maxWildcardCount
 }
 
 // matchPattern ignores case. The wildcard of pattern, if it has one, stands for any text.

@@ -10,7 +10,7 @@ import (
 // otherKeysOwner owns the connections of all access keys whose secrets a proxy lacks.
 const otherKeysOwner = "other keys"
 
-// IdentifyClient records the owner of httpRequest, if the parser's verifier accepts its signature. It leaves httpRequest unchanged.
+// IdentifyClient records the owner of httpRequest, if the parser's verifier accepts its signature. That signature stays valid.
 func (p *ListingParser) IdentifyClient(httpRequest *http.Request) {
 	if GetRequestOwner(httpRequest.Context()) != "" {
 		return

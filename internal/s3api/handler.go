@@ -56,7 +56,7 @@ type Options struct {
 
 	// Hosts knows the names of the endpoint. It must be the Verifier's. The default knows only "localhost".
 	Hosts *addressing.Resolver
-	// TrustedLoadBalancers are the IP addresses whose requestTimeHeader also dates the check of a signature.
+	// TrustedLoadBalancers are the IP addresses whose requestTimeHeader dates an upload and the check of its signature.
 	TrustedLoadBalancers []string
 	// ListNodeEndpoints, if set, returns blockapi.Description.NodeEndpoints.
 	ListNodeEndpoints func() []string
@@ -175,7 +175,7 @@ func (h *Handler) authenticateRequest(r *request) (*operation, error) {
 	}
 	r.isAudited = selected != nil && selected.isAudited()
 	var err error
-	if r.identity, err = h.options.Verifier.AuthenticateBuffered(r.http, h.getTrustedRequestTime(r.http)); err != nil {
+	if r.identity, err = h.options.Verifier.AuthenticateBuffered(r.http, h.getTrustedRequestTime(r)); err != nil {
 		// A feature that is not implemented may have its signature elsewhere, as a POST form has in its body.
 		if errors.Is(err, sigv4.ErrAnonymous) && routingErr != nil && classifyError(r, routingErr).StatusCode == http.StatusNotImplemented {
 			return nil, routingErr

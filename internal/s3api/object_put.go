@@ -16,7 +16,7 @@ func (h *Handler) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	body.Age = parseRequestTime(r.http.Header.Get(requestTimeHeader))
+	body.Age = h.getTrustedRequestTime(r)
 	body.Condition, body.IsSentUnasked = r.getWriteCondition(), r.http.Header["Expect"] == nil
 	info, err := h.options.Objects.Put(r.ctx, r.bucket, r.key, metadata, body)
 	if err != nil {

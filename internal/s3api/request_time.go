@@ -2,14 +2,12 @@ package s3api
 
 import (
 	"net"
-	"net/http"
 	"slices"
 	"time"
 )
 
 const (
 	// requestTimeHeader holds the seconds for which a load balancer has buffered a request. It has no signature.
-	// From any peer it dates the request's own object, as a slow upload would.
 	requestTimeHeader = "X-Shardwalk-Request-Time"
 	maxRequestTime    = 24 * time.Hour
 )
@@ -23,14 +21,15 @@ func parseRequestTime(seconds string) time.Duration {
 	return min(max(duration, 0), maxRequestTime)
 }
 
-// getTrustedRequestTime returns zero unless request comes from Options.TrustedLoadBalancers. Any other peer could use
-// requestTimeHeader to extend an expired signature.
-func (h *Handler) getTrustedRequestTime(request *http.Request) time.Duration {
-	seconds := request.Header.Get(requestTimeHeader)
-	if seconds == "" {
+// getTrustedRequestTime returns zero unless r is an upload from Options.TrustedLoadBalancers. Any other peer could use
+// requestTimeHeader to extend an expired signature or to backdate an object. A client can make a load balancer hold any
+// request by sending a body slowly, and would so choose a later moment for a read, a copy or a delete.
+func (h *Handler) getTrustedRequestTime(r *request) time.Duration {
+	seconds := r.http.Header.Get(requestTimeHeader)
+	if seconds == "" || !r.operation.isUpload() {
 		return 0
 	}
-	host, _, _ := net.SplitHostPort(request.RemoteAddr) // A failure leaves no address.
+	host, _, _ := net.SplitHostPort(r.http.RemoteAddr) // A failure leaves no address.
 	peer := net.ParseIP(host)
 	if peer == nil || !slices.ContainsFunc(h.options.TrustedLoadBalancers, func(trusted string) bool { return peer.Equal(net.ParseIP(trusted)) }) {
 		return 0

@@ -41,3 +41,25 @@ func TestSignatureIsCheckedAtTheRequestTimeOfATrustedLoadBalancer(t *testing.T) 
 		}
 	}
 }
+
+func TestRequestTimeExtendsOnlyTheSignatureOfAnUpload(t *testing.T) {
+	handler := newTestHandler(1, func(r *request) error { return r.writeBody(http.StatusOK, nil) })
+	handler.options.TrustedLoadBalancers = []string{"192.0.2.1"}
+	for _, tested := range handler.operations {
+		target := [...]string{serviceResource: "/", bucketResource: "/bucket", objectResource: "/bucket/key"}[tested.resource]
+		request, response := httptest.NewRequest(tested.method, target+"?"+tested.selector, nil), httptest.NewRecorder()
+		if request.Header.Set(requestTimeHeader, "3600"); tested.isCopy {
+			request.Header.Set(copySourceHeader, "bucket/source")
+		}
+		if err := sigv4.NewSigner("admin", testSecret, "us-east-1").Sign(request, sigv4.UnsignedPayload, time.Now().Add(-time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+		expectedStatus := http.StatusForbidden
+		if tested.name == "PutObject" || tested.name == "UploadPart" {
+			expectedStatus = http.StatusOK
+		}
+		if handler.ServeHTTP(response, request); response.Code != expectedStatus {
+			t.Errorf("%s: expected status %d, actual %d", tested.name, expectedStatus, response.Code)
+		}
+	}
+}

@@ -137,6 +137,11 @@ func (o *operation) storesObject() bool {
 	return o.resource == objectResource && (o.method == http.MethodPut && o.selector == "" || o.method == http.MethodPost && o.selector == "uploadId")
 }
 
+// isUpload reports whether the request's body is the content of an object or a part.
+func (o *operation) isUpload() bool {
+	return o.resource == objectResource && o.method == http.MethodPut && !o.isCopy
+}
+
 // isAudited reports whether the operation deletes something or changes a bucket.
 func (o *operation) isAudited() bool {
 	return o.method == http.MethodDelete || o.resource == bucketResource && o.permission.access >= sigv4.ReadWrite
@@ -153,7 +158,7 @@ var unroutedReadSelectors = [...][]string{
 func (h *Handler) checkParameters(r *request, selected *operation) error {
 	for name, values := range r.query {
 		// A presigned URL may carry metadata, which net/http would drop without an error if no header can have its name.
-		if !selected.isRead() && strings.HasPrefix(strings.ToLower(name), userMetadataPrefix) && !headerNamePattern.MatchString(name) {
+		if !selected.isRead() && strings.HasPrefix(strings.ToLower(name), userMetadataPrefix) && !sigv4.HeaderNamePattern.MatchString(name) {
 			return newArgumentError(name, values[0], "The metadata name %.80q is not a valid header name.", name)
 		}
 		isKnown := name == selected.selector || slices.Contains(selected.parameters, name) || isSigningParameter(name)
@@ -164,6 +169,20 @@ func (h *Handler) checkParameters(r *request, selected *operation) error {
 		}
 		if !isKnown && (!selected.isRead() || values[0] == "" && !h.isOrdinaryParameter(name) || slices.Contains(unroutedReadSelectors[selected.resource], name)) {
 			return newNotImplemented("%s with the query parameter %q", r.http.Method, name)
+		}
+	}
+	return nil
+}
+
+// checkSignedParameters requires that the signature fixes each parameter that the operation reads. No signature covers the order of repeated ones.
+func (o *operation) checkSignedParameters(r *request) error {
+	for name, values := range r.query {
+		if name != o.selector && !slices.Contains(o.parameters, name) && !strings.HasPrefix(name, overridePrefix) {
+			continue
+		} else if sigv4.HasDifferentValues(values) {
+			return newArgumentError(name, values[1], "The query has different values for %.80q.", name)
+		} else if err := r.identity.CheckParameterIsSigned(name); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -186,8 +205,8 @@ func isSigningParameter(name string) bool {
 
 // validate checks what all operations have in common: permissions, names and unsupported features.
 func (o *operation) validate(r *request) error {
-	if o.resource == serviceResource {
-		return nil
+	if err := o.checkSignedParameters(r); err != nil || o.resource == serviceResource {
+		return err
 	}
 	if err := r.checkPermission(o.permission); err != nil {
 		return err

@@ -163,13 +163,3 @@ func (a *authorization) listUnsignedHeaders(header http.Header) []string {
 func mustBeSigned(key string) bool {
 	return strings.HasPrefix(key, amzHeaderPrefix) && key != payloadHashHeader
 }
-
-// copyQueryHeaders copies x-amz-* parameters of a presigned URL into header, since
-// SDKs move headers into the query when they presign.
-func copyQueryHeaders(header http.Header, query url.Values) {
-	for name, values := range query {
-		if key := http.CanonicalHeaderKey(name); strings.HasPrefix(key, amzHeaderPrefix) && header[key] == nil {
-			header[key] = values
-		}
-	}
-}
