@@ -103,6 +103,8 @@ func (h *Handler) beginProxiedWrite(r *request) error {
 		return nil
 	}
 	r.ctx, r.proxiedClient = h.newProxiedContext(r.ctx, r, func() {
+		r.slotMutex.Lock()
+		defer r.slotMutex.Unlock()
 		r.stream.limitedSlot = nil
 		for index, held := range r.slots {
 			r.slots[index] = h.exchangeSlot(r, held, r.estimatePreparedBytes())

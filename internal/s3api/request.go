@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,8 @@ type request struct {
 	// isAudited makes an authenticated request appear in the request log, even if its routing failed.
 	isAudited bool
 	slots     []*admission.Slot
+	// slotMutex orders the two uses of slots and stream.limitedSlot that can be concurrent: the status line of keepAlive, and the wait for a ticket.
+	slotMutex sync.Mutex
 	// isDelayed is set once the request, or a key of its batch, has waited for a slot for over minCountedDelay.
 	isDelayed atomic.Bool
 	isRefused bool

@@ -69,7 +69,9 @@ func (r *request) keepAlive() (stop func()) {
 		text := " "
 		if !r.isKeptAlive {
 			r.header.Set("Content-Type", xmlContentType)
+			r.slotMutex.Lock()
 			r.writeStatus(http.StatusOK)
+			r.slotMutex.Unlock()
 			r.isKeptAlive, text = true, xml.Header
 		}
 		// A failed write cancels r.ctx, which ends the operation.
