@@ -23,6 +23,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/ticket"
 	"shardwalk/internal/config"
+	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3/usage"
@@ -210,6 +211,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method == http.MethodPost {
 		// The query is omitted, since it may hold a signature.
 		h.options.Logger.Info("admin request", "path", request.URL.Path, "access_key_id", identity.AccessKeyID, "remote_address", request.RemoteAddr)
+	}
+	// The other operations write no record for their caller, or may themselves disable the caller's key.
+	if strings.HasPrefix(request.URL.Path, keysPath) {
+		request = request.WithContext(quorum.WithAuthorization(request.Context(), identity.NewCommitCheck()))
 	}
 	if request.Method == http.MethodPost && request.URL.Path == pageLinkPath {
 		h.servePageLink(writer, request, identity.AccessKeyID)

@@ -187,6 +187,9 @@ func (h *Handler) authenticateRequest(r *request) (*operation, error) {
 	if r.http.ContentLength == 0 && r.http.Header[ProxiedHeader] != nil {
 		r.stream.stallTimeout = proxiedStallTimeout
 	}
+	if !r.identity.ValidUntil.IsZero() && !r.operation.isRead() && !r.operation.isListing() {
+		r.ctx = quorum.WithAuthorization(r.ctx, r.identity.NewCommitCheck())
+	}
 	h.recordClientClock(r)
 	return selected, routingErr
 }

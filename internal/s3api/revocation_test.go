@@ -11,6 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/record"
+	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/store/object"
 )
@@ -74,5 +77,31 @@ func TestRequestInProgressEndsWithItsAccessKey(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestCommitCheckRefusesOnlyARequestWithoutAnEffect(t *testing.T) {
+	for hasCommitted, expectedStatus := range map[bool]int{false: http.StatusForbidden, true: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := disktest.NewCluster(t, disktest.Options{SetSize: 4, Parity: 1})
+			client, keys := quorum.NewClient(cluster.Layout, cluster.Client, time.Now), sigv4.StaticKeys{"admin": {Secret: testSecret, Permissions: sigv4.Permissions{Admin: true}}}
+			commit := func(r *request) error {
+				_, err := client.WriteRecord(r.ctx, quorum.Target{Key: record.NewKey(record.SpaceAccessKey, 0, "name")}, record.KindTombstone, nil)
+				return err
+			}
+			handler := newTestHandler(1, func(r *request) error {
+				if hasCommitted && commit(r) != nil {
+					t.Error("a valid key could not commit")
+				}
+				clear(keys)
+				time.Sleep(time.Second)
+				return commit(r)
+			})
+			handler.options.Verifier = sigv4.NewVerifier(sigv4.Options{Keys: expiringKeys{keys}})
+			response := httptest.NewRecorder()
+			if handler.ServeHTTP(response, signRequest(t, httptest.NewRequest(http.MethodDelete, "/bucket/key", nil), "admin")); response.Code != expectedStatus {
+				t.Errorf("hasCommitted=%t: expected status %d, actual %d %s", hasCommitted, expectedStatus, response.Code, response.Body)
+			}
+		})
 	}
 }

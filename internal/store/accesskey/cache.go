@@ -82,6 +82,9 @@ func (c *Cache) LookupKey(ctx context.Context, id string) (sigv4.Key, error) {
 func (c *Cache) reloadKey(ctx context.Context, id string) (sigv4.Key, error) {
 	for startTime := time.Now(); ; {
 		key, err := c.waitForKey(ctx, id)
+		if err == nil && !time.Now().Before(key.ValidUntil) {
+			continue // The process was paused during the read, or after it.
+		}
 		isInterrupted := errors.Is(err, diskapi.ErrMoving) || errors.Is(err, context.DeadlineExceeded)
 		if !isInterrupted || ctx.Err() != nil || c.MayExtendHandoffWait == nil || !c.MayExtendHandoffWait(time.Since(startTime)) {
 			return key, err

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/replication/consensus"
+	"shardwalk/internal/replication/quorum"
 )
 
 // swap proposes next as the successor of previous. It returns the successor that was decided, and whether that is
@@ -26,10 +28,15 @@ func (s *Store) swapUnlessRecovered(ctx context.Context, previous slot, next Buc
 // proposeSuccessor takes the consensus.Sequence.Generation of the proposal.
 func (s *Store) proposeSuccessor(ctx context.Context, previous slot, next Bucket, generation uint64) (decided slot, isApplied bool, err error) {
 	own := slot{number: previous.number + 1, bucket: next, proposer: newRandomID(), recoveryFence: previous.recoveryFence}
+	var isProposer atomic.Bool
 	// A gateway's requests share one proposal for a slot, because competing ones delay each other.
 	decided, err = s.swaps.Do(ctx, fmt.Sprint(own.number, own.recoveryFence, " ", next.Name), func() (slot, error) {
+		isProposer.Store(true)
 		return s.decideSlot(context.WithoutCancel(ctx), own, generation)
 	})
+	if errors.Is(err, quorum.ErrUnauthorized) && !isProposer.Load() {
+		err = fmt.Errorf("%w: bucket %q: %v", ErrConflict, next.Name, err) // The refusal concerns another request's access key.
+	}
 	return decided, decided.proposer == own.proposer, err
 }
 
