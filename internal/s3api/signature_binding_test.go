@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -39,9 +40,7 @@ func describeServedRequest(r *request) error {
 
 func newBodyRequest(method, target string, header http.Header) *http.Request {
 	request := httptest.NewRequest(method, target, strings.NewReader("body"))
-	for key, values := range header {
-		request.Header[key] = values
-	}
+	maps.Copy(request.Header, header)
 	return request
 }
 
