@@ -21,6 +21,7 @@ const (
 	PurposeAccessKeys KeyPurpose = "shardwalk access keys v1"
 	PurposeStatus     KeyPurpose = "shardwalk status v1"
 	PurposeTickets    KeyPurpose = "shardwalk tickets v1"
+	PurposeDownloads  KeyPurpose = "shardwalk downloads v1"
 	PurposeAuthority  KeyPurpose = "shardwalk certificate authority v1"
 )
 

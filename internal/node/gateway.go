@@ -66,6 +66,7 @@ func (c *Core) NewGateway(options GatewayOptions) (*Gateway, error) {
 	}
 	gateway.Handler = s3api.NewHandler(s3api.Options{
 		Verifier: gateway.Verifier, Hosts: gateway.Hosts, Objects: c.Objects, Buckets: c.Buckets, Listing: c.Listing, Blocks: c.Blocks,
+		ContinuationKey:       options.Secrets.DeriveKey(config.PurposeDownloads),
 		CheckLifecycleSupport: c.Lifecycle.CheckClockCount,
 		CheckService:          c.Tables.CheckRestored, ExplainOutage: c.explainOutage, Usage: gateway.Usage, RequestLog: requestLog, LogsAllRequests: options.Settings.S3.RequestLog == config.LogAll,
 		MaxConcurrentRequests: options.Settings.S3.MaxRequests, MemoryLimitBytes: int64(options.Settings.Runtime.MemoryLimitBytes),

@@ -138,6 +138,7 @@ func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]
 			p.endpoints = s3client.NewEndpointGroup(signers)
 			p.endpoints.MaxHedges = max(options.MemoryBytes/memoryPerHedge, minHedges)
 			p.forwarder = forward.New(lifetime, p.endpoints, options.Transport, p.reportHealth)
+			p.forwarder.Credential = sigv4.NewProxyCredential(key.ID, key.Secret)
 			// With their delayed refusals, the writes take at most 85% of the connections.
 			connectionCount := max(int(options.MemoryBytes/connectionBytes), 4)
 			p.forwarder.SmallWrites = admission.NewPool(admission.PoolOptions{

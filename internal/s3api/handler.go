@@ -46,13 +46,15 @@ var errTransferNotAdmitted = errors.New("the transfer must wait for a slot, and 
 // NoQuorumHeader marks a 503 whose cause is a missing quorum, after which a proxy serves no cached page.
 const NoQuorumHeader = "X-Shardwalk-No-Quorum"
 
-// Options configures a Handler. Verifier, Objects, Buckets, Listing and Blocks are required.
+// Options configures a Handler. Verifier, Objects, Buckets, Listing, Blocks and ContinuationKey are required.
 type Options struct {
 	Verifier *sigv4.Verifier
 	Objects  *object.Store
 	Buckets  *bucket.Store
 	Listing  *listing.Service
 	Blocks   *blockserver.Server
+	// ContinuationKey authenticates ContinuationHeader, and is the same on all nodes.
+	ContinuationKey [32]byte
 
 	// Hosts knows the names of the endpoint. It must be the Verifier's. The default knows only "localhost".
 	Hosts *addressing.Resolver
@@ -107,6 +109,8 @@ type Handler struct {
 	// responseSizes maps the hash of a responseClass to its expected size, or to zero if that is at most slotBytes.
 	responseSizes *lru.Cache[uint64, int]
 	clientClocks  *liveness.ClientClocks
+	// proxyCredentials maps a value of ProxiedHeader to its validity.
+	proxyCredentials *lru.Cache[string, bool]
 	// parsedCORSRules maps a stored CORS document to its rules.
 	parsedCORSRules *lru.Cache[string, []corsRule]
 }
@@ -142,6 +146,7 @@ func NewHandler(options Options) *Handler {
 	handler.Limiter = admission.NewLimiter(poolMetrics, handler.listings, handler.requests, handler.smallWrites, handler.mediumWrites)
 	handler.responseSizes, _ = lru.New[uint64, int](maxResponseClasses) // It fails only for a size below 1.
 	handler.parsedCORSRules, _ = lru.New[string, []corsRule](maxParsedCORSCount)
+	handler.proxyCredentials, _ = lru.New[string, bool](maxProxyCredentials)
 	handler.operations = handler.listOperations()
 	return handler
 }
@@ -174,8 +179,12 @@ func (h *Handler) authenticateRequest(r *request) (*operation, error) {
 		r.operation = selected
 	}
 	r.isAudited = selected != nil && selected.isAudited()
+	age := h.getTrustedRequestTime(r)
+	if r.continued = h.parseContinuation(r); r.continued != nil {
+		age = r.continued.getAge()
+	}
 	var err error
-	if r.identity, err = h.options.Verifier.AuthenticateBuffered(r.http, h.getTrustedRequestTime(r)); err != nil {
+	if r.identity, err = h.options.Verifier.AuthenticateBuffered(r.http, age); err != nil {
 		// A feature that is not implemented may have its signature elsewhere, as a POST form has in its body.
 		if errors.Is(err, sigv4.ErrAnonymous) && routingErr != nil && classifyError(r, routingErr).StatusCode == http.StatusNotImplemented {
 			return nil, routingErr
@@ -184,7 +193,7 @@ func (h *Handler) authenticateRequest(r *request) (*operation, error) {
 	}
 	h.options.Usage.RecordUse(r.identity.AccessKeyID, r.stream.createdAt)
 	setConnectionOwner(r.ctx, r.identity.AccessKeyID)
-	if r.http.ContentLength == 0 && r.http.Header[ProxiedHeader] != nil {
+	if r.isProxied = h.isFromProxy(r); r.isProxied {
 		r.stream.stallTimeout = proxiedStallTimeout
 	}
 	if !r.identity.ValidUntil.IsZero() && !r.operation.isRead() && !r.operation.isListing() {

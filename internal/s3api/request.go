@@ -52,6 +52,9 @@ type request struct {
 	isReadmitted bool
 	// proxiedClient is nil unless the request is a proxy's write.
 	proxiedClient *proxiedClient
+	// isProxied is set for a read from a proxy, and continued if that repeats a download.
+	isProxied bool
+	continued *continuation
 	// responseBudget is set by Handler.limitResponse.
 	responseBudget *responseBudget
 

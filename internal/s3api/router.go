@@ -174,12 +174,13 @@ func (h *Handler) checkParameters(r *request, selected *operation) error {
 	return nil
 }
 
-// checkSignedParameters requires that the signature fixes each parameter that the operation reads. No signature covers the order of repeated ones.
+// checkSignedParameters requires that the signature fixes each parameter that the operation reads. No signature covers
+// the order of repeated ones, so a read, which uses the first value, accepts only the order that starts with the lowest.
 func (o *operation) checkSignedParameters(r *request) error {
 	for name, values := range r.query {
 		if name != o.selector && !slices.Contains(o.parameters, name) && !strings.HasPrefix(name, overridePrefix) {
 			continue
-		} else if sigv4.HasDifferentValues(values) {
+		} else if sigv4.HasDifferentValues(values) && (!o.isRead() || values[0] != slices.Min(values)) {
 			return newArgumentError(name, values[1], "The query has different values for %.80q.", name)
 		} else if err := r.identity.CheckParameterIsSigned(name); err != nil {
 			return err

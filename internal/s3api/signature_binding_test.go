@@ -72,7 +72,7 @@ func TestVersion2SignatureBindsTheServedRequest(t *testing.T) {
 		"line feed in a name":  {"PUT", "", "x-amz-bogus:1\nx-amz-copy-source:bucket/a\n/bucket/key", "X-Amz-bogus:1%0Ax-amz-copy-source=bucket/a", nil, refused},
 		"colon in a name":      {"PUT", "", "x-amz-copy-source:bucket/a:b\n/bucket/key", "X-Amz-copy-source:bucket/a=b", nil, refused},
 		"split parameter":      {"PUT", "", "x-amz-copy-source:bucket/a,b\n/bucket/key", "x-amz-copy-source=bucket/a&x-amz-copy-source=b", nil, "InvalidArgument"},
-		"split header":         {"PUT", "", "x-amz-copy-source:bucket/a,b\n/bucket/key", "", http.Header{copySourceHeader: {"bucket/a", "b"}}, `source="bucket/a,b"`},
+		"split header":         {"PUT", "", "x-amz-copy-source:bucket/a,b\n/bucket/key", "", http.Header{copySourceHeader: {"bucket/a", "b"}}, "InvalidArgument"},
 		"second content type":  {"PUT", "image/png", "/bucket/key", "", http.Header{"Content-Type": {"image/png", "text/html"}}, "SignatureDoesNotMatch"},
 		"signed digest": {
 			"PUT", "", "x-amz-content-sha256:" + sigv4.EmptyPayloadHash + "\n/bucket/key", "x-amz-content-sha256=" + sigv4.EmptyPayloadHash, nil, "XAmzContentSHA256Mismatch",
@@ -103,7 +103,8 @@ func TestVersion4SignatureBindsTheServedRequest(t *testing.T) {
 		signed, sent http.Header
 		expectedText string
 	}{
-		"split header":     {http.Header{copySourceHeader: {"bucket/a,b"}}, http.Header{copySourceHeader: {"bucket/a", "b"}}, `source="bucket/a,b"`},
+		"split header":     {http.Header{copySourceHeader: {"bucket/a,b"}}, http.Header{copySourceHeader: {"bucket/a", "b"}}, "InvalidArgument"},
+		"split metadata":   {http.Header{"X-Amz-Meta-A": {"1,2"}}, http.Header{"X-Amz-Meta-A": {"1", "2"}}, `metadata=["1,2"]`},
 		"repeated space":   {http.Header{copySourceHeader: {"bucket/a b"}}, http.Header{copySourceHeader: {"bucket/a  b"}}, "InvalidArgument"},
 		"single space":     {http.Header{copySourceHeader: {"bucket/a b"}}, nil, `source="bucket/a b"`},
 		"removed metadata": {http.Header{"X-Amz-Meta-A": {""}}, http.Header{"X-Amz-Meta-A": nil}, `metadata=[""]`},
@@ -115,6 +116,9 @@ func TestVersion4SignatureBindsTheServedRequest(t *testing.T) {
 			}
 		}
 		expectServed(t, name, request, test.expectedText)
+	}
+	for query, expectedText := range map[string]string{"prefix=a&prefix=b": "ListObjects", "prefix=b&prefix=a": "InvalidArgument"} {
+		expectServed(t, query, signRequest(t, httptest.NewRequest(http.MethodGet, "/bucket?"+query, nil), "admin"), expectedText)
 	}
 	bodyMD5, otherMD5 := "hBotaJrYa9FhFEdFPCLG/A==", "1B2M2Y8AsgTpgAmY7PhCfg=="
 	for name, test := range map[string]struct {

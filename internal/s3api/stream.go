@@ -44,9 +44,6 @@ const (
 	continueTimeout = 500 * time.Millisecond
 )
 
-// ProxiedHeader marks a GET that a proxy forwards.
-const ProxiedHeader = "X-Shardwalk-Proxied"
-
 // clientStream reads the request body and writes the response body under deadlines.
 // InterruptIfStalled may be called concurrently with Read or Write.
 type clientStream struct {

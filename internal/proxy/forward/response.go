@@ -47,6 +47,15 @@ func (r *responseRelay) canRepeat() bool {
 	return r.first == nil || hasStrongETag(r.first) && r.first.ContentLength > 0 && r.sentBytes <= maxSkippedBytes
 }
 
+// addContinuation returns request with the permission to outlast its signature, if a response has begun.
+func (r *responseRelay) addContinuation(request *http.Request) *http.Request {
+	if r.first != nil {
+		request = request.Clone(request.Context())
+		request.Header[s3api.ContinuationHeader] = r.first.Header[s3api.ContinuationHeader]
+	}
+	return request
+}
+
 func hasStrongETag(response *http.Response) bool {
 	return strings.HasPrefix(response.Header.Get("Etag"), `"`)
 }
@@ -76,6 +85,7 @@ func (r *responseRelay) copyResponse(request *http.Request, response *http.Respo
 		}
 		s3api.RecordNodeResponse(request, response)
 		copyResponseHeader(r.writer.Header(), response.Header)
+		delete(r.writer.Header(), s3api.ContinuationHeader)
 		_ = r.controller.SetWriteDeadline(time.Now().Add(stallTimeout)) // It fails only where the write does too, or needs no deadline.
 		r.writer.WriteHeader(response.StatusCode)
 		r.first = response

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"shardwalk/internal/s3api"
 )
 
 func TestResponseThatBreaksOffIsTakenFromAnotherNode(t *testing.T) {
@@ -61,5 +64,24 @@ func TestResponseThatBreaksOffIsTakenFromAnotherNode(t *testing.T) {
 		if status != test.expectedStatus || status == http.StatusOK && body != formatBody(test.expectedVersion) || requestCount.Load() != test.expectedRequestCount {
 			t.Errorf("%s: actual status %d with %d bytes after %d requests, error %v", name, status, len(body), requestCount.Load(), err)
 		}
+	}
+}
+
+func TestRepeatedDownloadCarriesTheContinuationThatItsClientDoesNotSee(t *testing.T) {
+	const body = "0123456789"
+	forwarder := newTestForwarder(t, NewTransport(nil), startNode(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `"1"`)
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		if request.Header.Get(s3api.ContinuationHeader) == "token" {
+			_, _ = io.WriteString(writer, body) // The client reports a failure.
+			return
+		}
+		writer.Header().Set(s3api.ContinuationHeader, "token")
+		_, _ = io.WriteString(writer, body[:1])
+	}))
+	response := httptest.NewRecorder()
+	requireNoError(t, forwarder.Forward(response, httptest.NewRequest(http.MethodGet, "/bucket/key", nil)))
+	if response.Body.String() != body || response.Result().Header[s3api.ContinuationHeader] != nil {
+		t.Errorf("actual body %q, header %v", response.Body, response.Header())
 	}
 }

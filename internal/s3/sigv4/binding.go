@@ -62,11 +62,17 @@ func HasDifferentValues(values []string) bool {
 }
 
 // joinHeaderLines gives the header key one value. Its canonical form is that of a single line with commas, so a
-// reader of only the first line would see a part of what was signed.
-func joinHeaderLines(header http.Header, key string) {
-	if values := header[key]; len(values) > 1 {
-		header[key] = []string{strings.Join(values, ",")}
+// reader of only the first line would see a part of what was signed. It refuses several lines of an x-amz-* header that is no list.
+func joinHeaderLines(header http.Header, key string) error {
+	values := header[key]
+	if len(values) < 2 {
+		return nil
 	}
+	if isList := strings.HasPrefix(key, "X-Amz-Meta-") || strings.HasSuffix(key, "-Match") || strings.HasSuffix(key, "-Attributes"); !isList && strings.HasPrefix(key, amzHeaderPrefix) {
+		return newBadRequest("InvalidArgument", "The header %.80q has %d lines; expected 1.", strings.ToLower(key), len(values))
+	}
+	header[key] = []string{strings.Join(values, ",")}
+	return nil
 }
 
 // bindSignedHeaders follows the verification of a Version 4 signature.
@@ -76,7 +82,9 @@ func bindSignedHeaders(header http.Header, signedHeaders string) error {
 			continue
 		}
 		key := toHeaderKey(name)
-		joinHeaderLines(header, key)
+		if err := joinHeaderLines(header, key); err != nil {
+			return err
+		}
 		if header[key] == nil && strings.HasPrefix(name, "x-amz-meta-") {
 			header[key] = []string{""} // An absent header has the canonical form of an empty one.
 		}

@@ -1,0 +1,93 @@
+package s3api
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"shardwalk/internal/store/object"
+)
+
+const (
+	// ProxiedHeader marks a GET that a proxy forwards. It holds the result of sigv4.NewProxyCredential.
+	ProxiedHeader = "X-Shardwalk-Proxied"
+	// ContinuationHeader is in the response to a proxy's download. With it, the proxy can repeat that request on any node, for
+	// the same version, after its signature has expired. The proxy must not pass it to its client.
+	ContinuationHeader = "X-Shardwalk-Continuation"
+
+	maxContinuationAge     = 24 * time.Hour
+	maxProxyCredentials    = 2048
+	maxCredentialBytes     = 256
+	credentialCheckTimeout = time.Second
+)
+
+var errContinuedObjectChanged = newError(http.StatusPreconditionFailed, "PreconditionFailed", "The object has changed since the download began.")
+
+// isFromProxy reports whether the sender of r has an access key of its own. A result is kept, because it permits no access.
+func (h *Handler) isFromProxy(r *request) bool {
+	credential := r.http.Header.Get(ProxiedHeader)
+	if credential == "" || len(credential) > maxCredentialBytes || r.http.ContentLength != 0 {
+		return false
+	}
+	isValid, isKnown := h.proxyCredentials.Peek(credential)
+	if !isKnown {
+		ctx, cancel := context.WithTimeout(r.ctx, credentialCheckTimeout)
+		defer cancel()
+		var err error
+		if isValid, err = h.options.Verifier.VerifyProxyCredential(ctx, credential); err == nil {
+			h.proxyCredentials.Add(strings.Clone(credential), isValid)
+		}
+	}
+	return isValid
+}
+
+// continuation is the content of ContinuationHeader.
+type continuation struct {
+	// startMillis is the time at which the signature of the download was valid.
+	startMillis int64
+	// version is the result of describeVersion.
+	version string
+}
+
+func describeVersion(info *object.Info) string {
+	return fmt.Sprintf("%d-%x", info.ModifiedMillis, info.ETag)
+}
+
+// formatContinuation returns continued under an HMAC that also covers the signature of r, in the header or in the query.
+func (h *Handler) formatContinuation(r *request, continued continuation) string {
+	text := fmt.Sprintf("%d %s", continued.startMillis, continued.version)
+	mac := hmac.New(sha256.New, h.options.ContinuationKey[:])
+	mac.Write([]byte(text + "\n" + r.http.Header.Get("Authorization") + "\n" + r.http.URL.RawQuery))
+	return text + " " + hex.EncodeToString(mac.Sum(nil))
+}
+
+// parseContinuation returns nil unless r repeats a recent download.
+func (h *Handler) parseContinuation(r *request) *continuation {
+	token := r.http.Header.Get(ContinuationHeader)
+	if token == "" || r.operation.name != "GetObject" {
+		return nil
+	}
+	continued := new(continuation)
+	_, err := fmt.Sscan(token, &continued.startMillis, &continued.version)
+	if err != nil || !hmac.Equal([]byte(token), []byte(h.formatContinuation(r, *continued))) || continued.getAge() > maxContinuationAge {
+		return nil
+	}
+	return continued
+}
+
+func (c *continuation) getAge() time.Duration { return time.Since(time.UnixMilli(c.startMillis)) }
+
+// continueDownload precedes any other use of info. It refuses another version than that of a continuation, and gives a proxy the first one.
+func (h *Handler) continueDownload(r *request, info *object.Info) error {
+	if r.continued != nil && r.continued.version != describeVersion(info) {
+		return errContinuedObjectChanged
+	} else if r.continued == nil && r.isProxied {
+		r.header[ContinuationHeader] = []string{h.formatContinuation(r, continuation{r.stream.createdAt.UnixMilli(), describeVersion(info)})}
+	}
+	return nil
+}
