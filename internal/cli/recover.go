@@ -72,6 +72,9 @@ of service until its directories are emptied.`,
 			_, err = keyListFile.Write(formatLostKeys(report))
 			err = cmp.Or(err, keyListFile.Sync())
 		}
+		if report.MarkerError != "" {
+			err = errors.Join(err, fmt.Errorf("the lost objects are deleted, but a key may still lack its delete marker; run the command again once every set serves: %s", report.MarkerError))
+		}
 		return report, func(output io.Writer) error { return printRecoveryReport(output, report, deletesLost) }, err
 	})
 }
@@ -98,8 +101,13 @@ func printLostObjects(buffered *bufio.Writer, report *admin.RecoveryReport) {
 		fmt.Fprintf(buffered, "lost %s: %s %q, %d bytes", kind, bucketName, lost.Name, lost.Size)
 		if lost.HasReadErrors {
 			fmt.Fprint(buffered, "; some of its shards fail to read and may be intact, so --delete-lost keeps it")
+		} else if lost.HasIntactCopy {
+			fmt.Fprint(buffered, "; its history has an intact copy, which --delete-lost makes current and a removal by id destroys")
 		}
 		fmt.Fprintln(buffered)
+	}
+	if report.HiddenCount > 0 {
+		fmt.Fprintf(buffered, "%d hidden copies of versions are unreadable; no client needs them, and \"shardwalk recover --confirm\" deletes them\n", report.HiddenCount)
 	}
 }
 
@@ -139,7 +147,7 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 		fmt.Fprintln(buffered, "The set is in service, and lists no lost object.")
 	default:
 		fmt.Fprintln(buffered, "The set is in service. The lost objects stay listed and fail to read until you overwrite them or add --delete-lost.")
-		fmt.Fprintln(buffered, "In a versioned bucket, remove a lost version by its id instead: an overwrite would have to keep it, and fails.")
+		fmt.Fprintln(buffered, "In a versioned bucket, use --delete-lost: an overwrite would have to keep the lost object, and fails.")
 	}
 	return buffered.Flush()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/store/bucket"
-	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/object"
 	"shardwalk/internal/testkit/knownbug"
 )
@@ -70,28 +68,6 @@ func TestKnownBugLateMarkerOfAFailedDeleteJoinsTheHistory(t *testing.T) {
 		violation = s.checkObject("the removal of the next write has uncovered the marker of the failed DELETE")
 	})
 	knownbug.ReportOutcome(t, "versions-late-marker", violation)
-}
-
-func TestKnownBugDeletionOfALostObjectLeavesNoObjectAndNoMarker(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runExpiryScript(t, topology3Plus1, true, func(s *expiryScript) {
-		older := s.putVersion(scriptKey)
-		_, err := s.getObjects().Put(s.ctx, expiryBucket, scriptKey, nil, object.Body{Reader: strings.NewReader(string(newShardFileContent())), Size: shardFileObjectSize})
-		s.requireNoError(err)
-		s.crashMachines(s.machines...)
-		for node := range 4 {
-			s.deleteShardFiles(node)
-		}
-		if report := s.recoverSet(0, heal.RecoverOptions{DeleteLost: true}); len(report.Lost) != 1 || !s.hasVersion(older) {
-			t.Fatalf("expected the loss of only the current object, actual %+v", report.Lost)
-		}
-		_, err = s.getObjects().Head(s.ctx, expiryBucket, scriptKey)
-		if notFound, isNotFound := errors.AsType[*object.NotFoundError](err); err != nil && (!isNotFound || !notFound.Marker.IsMarker) {
-			violation = fmt.Errorf("the key has an older version, but no current object and no marker: %w", err)
-		}
-	})
-	knownbug.ReportOutcome(t, "versions-lost-head", violation)
 }
 
 // Releases before 0.4.0 stored the time of the gateway. This one stores the same record only if every clock is behind.
