@@ -174,7 +174,7 @@ func (r *restoreResult) printText(output io.Writer) error {
 			fmt.Fprintf(buffered, "set %d: disk %d on %s is missing, and is healed from the others: %s\n", set.Set, missing.Index, missing.Node, missing.Cause)
 		}
 		if objects := r.Objects[index]; objects == nil {
-			fmt.Fprintf(buffered, "Set %d: not all objects were read; once all its disks are online, \"shardwalk recover --set %[1]d\" lists the lost ones.\n", set.Set)
+			fmt.Fprintf(buffered, "Set %d: not all objects were read; once all its disks are online, \"shardwalk recover --set %[1]d\" lists the lost ones. After a move, name the sets that have replaced it.\n", set.Set)
 		} else {
 			printLostObjects(buffered, objects)
 			lostCount += len(objects.Lost)
@@ -187,9 +187,12 @@ func (r *restoreResult) printText(output io.Writer) error {
 	for _, name := range r.AbsentNodes {
 		fmt.Fprintf(buffered, "node %s: absent; if it does not join after its start, run this command again\n", name)
 	}
-	if lostCount > 0 {
-		fmt.Fprintln(buffered, `The lost objects stay listed and fail to read. Either files were not copied, or the backup was taken from running nodes. `+
-			`Copy the backup again, use another one, or remove them with "shardwalk recover --set N --confirm --delete-lost".`)
+	const lossCause = "Either files were not copied, or the backup was taken from running nodes."
+	if lostCount > 0 && !r.IsApplied {
+		fmt.Fprintln(buffered, lossCause, "Copy the backup again or use another one now, before clients can write.")
+	} else if lostCount > 0 {
+		fmt.Fprintln(buffered, "The lost objects stay listed and fail to read.", lossCause, `Remove them with "shardwalk recover --set N --confirm --delete-lost", `+
+			"and upload only those again. The cluster is in service, so a second restore would discard every write since this one.")
 	}
 	switch {
 	case len(r.JoiningNodes) > 0 && r.IsApplied:

@@ -21,7 +21,7 @@ func (s *server) CheckReady() error {
 	// A caller that has just emptied a directory must not take the old boot's state for the end of healing.
 	s.core.Disks.VerifyDirectories()
 	var reasons []string
-	if !s.core.Tables.IsTableKnown() {
+	if !s.core.Tables.IsTableCurrent() {
 		reasons = append(reasons, "the node has not read the placement table yet")
 		if s.core.Tables.HasLineageConflict() {
 			reasons = append(reasons, "its peers belong to another incarnation or placement history")

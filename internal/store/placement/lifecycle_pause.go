@@ -2,8 +2,10 @@ package placement
 
 import (
 	"context"
+	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/system/timing"
 )
 
 // ReadLifecyclePause returns layout.Table.IsLifecyclePaused of the newest decided table. The node's own table may precede a recovery.
@@ -13,6 +15,19 @@ func (s *Service) ReadLifecyclePause(ctx context.Context) (isPaused bool, err er
 	}
 	placement, err := s.FetchDecidedTable(ctx)
 	return err == nil && placement.IsLifecyclePaused, err
+}
+
+// pauseLifecycle tries for up to quorumTimeout, because the set that decides the tables may have only just started.
+func (s *Service) pauseLifecycle(ctx context.Context) error {
+	for deadline := time.Now().Add(quorumTimeout); ; {
+		err := s.UpdateTable(ctx, func(next *layout.Table) error {
+			next.IsLifecyclePaused = true
+			return nil
+		})
+		if err == nil || time.Now().After(deadline) || !timing.Sleep(ctx, surveyInterval) {
+			return err
+		}
+	}
 }
 
 // ResumeLifecycle ends the pause of a restore or a recovery, and reports whether there was one.

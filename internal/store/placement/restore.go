@@ -22,6 +22,7 @@ import (
 //  3. Prepare. Each node with data syncs its files, removes its sync marks and saves that table.
 //  4. Join. The online disks of each restored set store a new recovery version.
 //  5. Adopt. The copies count as current. They catch up as after any stop, and heal the missing disks.
+//     If step 2 was left out because only other sets than that of the tables are copies, a new table then pauses expiry.
 //  6. Gateways and emptied nodes are prepared too, and restart if they had the table of the original.
 //
 // An absent disk may have writes from after the backup, and nothing shows that if no cluster restart has followed the backup.
@@ -84,6 +85,8 @@ type RestoreReport struct {
 // RestoredSet is a set that a restore returns to service.
 type RestoredSet struct {
 	Set layout.SetIndex `json:"set"`
+	// Hashes is its range, which other sets serve once a move has replaced it.
+	Hashes layout.HashRange `json:"hashes"`
 	// MissingDisks are healed from the others.
 	MissingDisks []MissingDisk `json:"missing_disks"`
 }
@@ -133,6 +136,12 @@ func (r *Restorer) Restore(ctx context.Context, options RestoreOptions) (*Restor
 			err = r.runRestoreStep(ctx, plan, &options, restoreRequest{Step: stepAdopt}, true)
 		}
 	}
+	// Before the adoption, a later table would make a repeated restore refuse the copies.
+	if err == nil && len(plan.report.Sets) > 0 && !plan.needsRestoreID {
+		if _, err = r.callRestoreStep(ctx, plan.report.TableNode, &restoreRequest{Step: stepPause}); err != nil {
+			return nil, fmt.Errorf("the copies are in service, but lifecycle expiry may not be paused, so check the rules of each bucket now: %w", err)
+		}
+	}
 	// A node without data may have to restart, and this node may be one.
 	if err == nil {
 		err = r.runRestoreStep(ctx, plan, &options, prepare, false)
@@ -164,7 +173,7 @@ func (r *Restorer) surveyNodes(ctx context.Context, options *RestoreOptions) (*r
 		})
 	}
 	_ = calls.Wait() // No call returns an error.
-	tableNode, err := selectTableNode(surveys, options)
+	tableNode, err := selectTableNode(surveys, r.tables.layout.Parity(), options)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,8 @@ import (
 // This file decides whether the surveyed disks are one backup of the whole cluster.
 
 const (
-	repeatAdvice  = "stop all nodes, restore the same backup into the emptied disk directories of every node, and start them again"
+	// repeatAdvice is only for a cluster whose disks show a restore in progress.
+	repeatAdvice  = "stop all nodes, restore the same backup into the emptied disk directories of every node, and start them again, which discards every write since that backup"
 	recoverAdvice = `"shardwalk recover --set N" shows what a set would keep as it is`
 )
 
@@ -66,7 +67,7 @@ func (o *RestoreOptions) joinNames(nodes []layout.NodeIndex) string {
 }
 
 // selectTableNode returns a node whose table all nodes with data have or may adopt. The table of any other node may be the original's.
-func selectTableNode(surveys []*nodeSurvey, options *RestoreOptions) (selected layout.NodeIndex, _ error) {
+func selectTableNode(surveys []*nodeSurvey, parity int, options *RestoreOptions) (selected layout.NodeIndex, _ error) {
 	var strays []layout.NodeIndex
 	var candidates []layout.Lineage
 	for node, candidate := range surveys {
@@ -86,9 +87,48 @@ func selectTableNode(surveys []*nodeSurvey, options *RestoreOptions) (selected l
 	if len(candidates) == 0 {
 		return 0, newRefusal(`no node that answers has a disk with data, and "shardwalk status" has the state of each%s`, describeFirstError(surveys))
 	} else if len(strays) > 0 {
-		return 0, newRefusal("the disks of %s belong to another placement history than those of %s; %s", options.joinNames(strays), options.GetName(selected), repeatAdvice)
+		return 0, newRefusal("the disks of %s belong to another placement history than those of %s; %s",
+			options.joinNames(strays), options.GetName(selected), adviseOnStrays(surveys, strays, parity, options))
 	}
 	return selected, nil
+}
+
+// adviseOnStrays returns the remedy for nodes whose lineage differs from that of the others. A disk votes only after a
+// quorum of its own lineage has answered, so a side with such a disk may have acknowledged writes, and must be kept.
+func adviseOnStrays(surveys []*nodeSurvey, strays []layout.NodeIndex, parity int, options *RestoreOptions) string {
+	var others []layout.NodeIndex
+	copyCounts := map[layout.SetIndex]int{}
+	for node, survey := range surveys {
+		if survey == nil || !survey.HasData {
+			continue
+		} else if !slices.Contains(strays, layout.NodeIndex(node)) {
+			others = append(others, layout.NodeIndex(node))
+		}
+		for _, surveyed := range survey.Disks {
+			if surveyed.mayBeRestored() {
+				if copyCounts[surveyed.ID.Set]++; copyCounts[surveyed.ID.Set] > parity {
+					return repeatAdvice
+				}
+			}
+		}
+	}
+	hasVotingDisk := func(node layout.NodeIndex) bool {
+		return slices.ContainsFunc(surveys[node].Disks, func(surveyed *diskSurvey) bool { return surveyed.CopyStatus != nil && surveyed.State.IsVoting })
+	}
+	areStraysVoting, areOthersVoting := slices.ContainsFunc(strays, hasVotingDisk), slices.ContainsFunc(others, hasVotingDisk)
+	switch {
+	case areStraysVoting == areOthersVoting:
+		return "either side may have writes that the other lacks, so empty no disk yet: find out which to keep, stop the other, and move the content of its disk directories elsewhere"
+	case areStraysVoting:
+		strays = others
+	}
+	return fmt.Sprintf("the cluster is in service without %s, so do not restore it again: stop only those nodes, move the content of their disk directories elsewhere, "+
+		"start them, and run this command again", options.joinNames(strays))
+}
+
+// mayBeRestored reports whether the disk, or its drive, may have come from a backup and has not served since.
+func (d *diskSurvey) mayBeRestored() bool {
+	return d.CopiedTable != nil || d.CopyStatus != nil && (d.IsCopy || d.IsRolledBack || d.MayBeCopy && !d.State.IsVoting)
 }
 
 func describeFirstError(surveys []*nodeSurvey) string {
@@ -149,15 +189,18 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options
 	if err != nil {
 		return nil, err
 	}
+	hasBackup := options.AssumeCopies || slices.ContainsFunc(surveys, func(survey *nodeSurvey) bool {
+		return survey != nil && (survey.CopiedTable != nil || slices.ContainsFunc(survey.Disks, (*diskSurvey).mayBeRestored))
+	})
 	var current []*surveyedSet
 	for _, set := range sets {
-		if err := cmp.Or(set.checkMissingCount(parity), set.checkSameStop(options)); err != nil {
+		if err := cmp.Or(set.checkMissingCount(parity, hasBackup), set.checkSameStop(options)); err != nil {
 			return nil, err
 		}
 		plan.isComplete = plan.isComplete && !slices.ContainsFunc(set.missing, func(missing MissingDisk) bool { return !missing.IsOnline })
 		// A backup with creation stamps has them on all sets.
 		if set.isWaiting || options.AssumeCopies || set.isSuspected && (newest == nil || newest.IsRestoring) {
-			plan.report.Sets = append(plan.report.Sets, RestoredSet{set.ID, set.missing})
+			plan.report.Sets = append(plan.report.Sets, RestoredSet{set.ID, set.Range, set.missing})
 			set.assignRecovery(plan.recoveries, plan.medianTime)
 		} else {
 			current = append(current, set)
@@ -179,7 +222,7 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options
 		for _, set := range current {
 			nodes = append(nodes, set.listNodes(set.usable)...)
 		}
-		return nil, newRefusal("set %d was copied at an earlier stop, and set %d was not restored and has a later state; restore the same backup on %s too; otherwise %s",
+		return nil, newRefusal("set %d was copied at an earlier stop, and set %d was not restored and has a later state; restore the same backup on %s too, which discards that state; otherwise %s",
 			waiting[0].ID, current[0].ID, options.joinNames(nodes), recoverAdvice)
 	}
 	// No other set records the progress of a set, so only the operator can tell its move from its restore on new machines.
@@ -294,7 +337,8 @@ func (s *surveyedSet) listNodes(disks []*diskSurvey) (nodes []layout.NodeIndex) 
 	return nodes
 }
 
-func (s *surveyedSet) checkMissingCount(parity int) error {
+// checkMissingCount advises a restore only if hasBackup says that one has begun. It would revert the intact sets too.
+func (s *surveyedSet) checkMissingCount(parity int, hasBackup bool) error {
 	if len(s.missing) <= parity {
 		return nil
 	}
@@ -302,8 +346,11 @@ func (s *surveyedSet) checkMissingCount(parity int) error {
 	for _, missing := range s.missing {
 		causes = append(causes, fmt.Sprintf("disk %d on %s: %s", missing.Index, missing.Node, missing.Cause))
 	}
-	return newRefusal("set %d lacks %d disks, and its parity is %d (%s); start the absent nodes, or %s; if no backup has those disks, %s",
-		s.ID, len(s.missing), parity, strings.Join(causes, "; "), repeatAdvice, recoverAdvice)
+	advice := "start the absent nodes and mount their drives; no disk is from a backup, so if those are destroyed"
+	if hasBackup {
+		advice = "start the absent nodes, or " + repeatAdvice + "; if no backup has those disks"
+	}
+	return newRefusal("set %d lacks %d disks, and its parity is %d (%s); %s, %s", s.ID, len(s.missing), parity, strings.Join(causes, "; "), advice, recoverAdvice)
 }
 
 // checkSameStop fails if a disk of a waiting set has seen a later state of another than that has. No stop causes that, however

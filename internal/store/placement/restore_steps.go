@@ -24,6 +24,7 @@ const (
 	stepPrepare restoreStep = "prepare"
 	stepJoin    restoreStep = "join"
 	stepAdopt   restoreStep = "adopt"
+	stepPause   restoreStep = "pause"
 )
 
 type restoreRequest struct {
@@ -96,6 +97,8 @@ func (r *Restorer) serveRestore(ctx context.Context, message *restoreMessage) (*
 		err = r.visitBoots(request.BootIDs, func(d *disk.Disk, bootID uint64) error { return d.JoinRestore(ctx, request.Recoveries[bootID]) })
 	case stepAdopt:
 		err = r.visitBoots(request.BootIDs, func(d *disk.Disk, bootID uint64) error { return d.AdoptCopy(ctx, request.Recoveries[bootID]) })
+	case stepPause:
+		err = r.tables.pauseLifecycle(ctx)
 	default:
 		err = fmt.Errorf("%w: unknown step %q of a restore", rpc.ErrBadRequest, request.Step)
 	}

@@ -61,6 +61,7 @@ type Service struct {
 	peers         peerSelector
 	files         tableFiles
 	restart       *restartState
+	groupStart    groupStart
 	restoreNotice restoreNotice
 
 	isTableKnown atomic.Bool
@@ -103,6 +104,8 @@ func New(options Options) *Service {
 	s.restart.isRecorded.Store(s.isNewCluster())
 	s.restart.isConfirmed.Store(s.restart.isRecorded.Load())
 	placement := s.layout.GetPlacement()
+	s.groupStart.savedRestart = placement.GetClusterRestart()
+	s.groupStart.isRecorded.Store(s.restart.isRecorded.Load() || len(placement.Branches) == 0)
 	s.isTableKnown.Store(options.Disks.DriveCount() == 0 || placement.Version == 0 && len(placement.GetDisks(options.Node)) > 0)
 	return s
 }
@@ -119,6 +122,7 @@ func (s *Service) Run(ctx context.Context) {
 	group.Go(func() { s.awaitIncarnation(ctx) })
 	group.Go(func() { s.waitForNewerTable(ctx) })
 	group.Go(func() { s.recordClusterRestart(ctx) })
+	group.Go(func() { s.recordGroupRestart(ctx) })
 	group.Go(func() { s.confirmClusterRestart(ctx) })
 	group.Go(func() { s.delegateConfirmation(ctx) })
 	group.Go(func() { s.callFormerNodes(ctx) })
@@ -133,6 +137,15 @@ func (s *Service) Run(ctx context.Context) {
 // It also awaits the confirmation of the last cluster restart, without which its disks refuse commits.
 func (s *Service) IsTableKnown() bool {
 	return s.isTableKnown.Load() && (s.restart.isRecorded.Load() && s.restart.isConfirmed.Load() || s.options.Disks.DriveCount() == 0) && s.options.LineageTransport.CheckOpen() == nil
+}
+
+// IsTableCurrent is IsTableKnown, which on a gateway says nothing about a restore that it has missed. A gateway must also
+// have the last cluster restart and, if it has met another lineage, reach a quorum of its own.
+func (s *Service) IsTableCurrent() bool {
+	if s.options.Disks.DriveCount() > 0 {
+		return s.IsTableKnown()
+	}
+	return s.IsTableKnown() && s.restart.isRecorded.Load() && (!s.HasLineageConflict() || s.hasQuorumNow(s.layout.GetPlacement().LocateHash(0)))
 }
 
 // MayDeleteMovedData is false until a quorum has confirmed a table that the node has loaded or has skipped versions to reach.
