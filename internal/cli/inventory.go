@@ -75,7 +75,9 @@ func (f *sourceFlags) openEndpoints(ctx context.Context) (*s3client.EndpointGrou
 		return nil, err
 	}
 	endpoints := s3client.NewEndpointGroup(clients)
-	endpoints.AttemptTimeout = f.timeout
+	if endpoints.AttemptTimeout = f.timeout; len(clients) > 1 {
+		endpoints.EnableHealthChecks(ctx, nil, nil)
+	}
 	return endpoints, nil
 }
 

@@ -77,13 +77,16 @@ func (r Router) ListPeers(placement *layout.Placement) []layout.NodeIndex {
 	return slices.Concat(peers[next:], peers[:next])
 }
 
-// SelectInGroup returns P+1 consecutive nodes of group from column on, or all if it has fewer. Suspect nodes come last.
+// SelectInGroup returns the result of hedge.OrderCandidates for P+1 consecutive nodes of group from column on, or all if it has fewer.
 func (r Router) SelectInGroup(group *layout.Group, column int) []layout.NodeIndex {
-	nodes := make([]layout.NodeIndex, min(r.Layout.Parity()+1, len(group.Nodes)))
-	for rank := range nodes {
-		nodes[rank] = GetCell(group, column+rank)
+	listCells := func(count int) []layout.NodeIndex {
+		nodes := make([]layout.NodeIndex, min(count, len(group.Nodes)))
+		for rank := range nodes {
+			nodes[rank] = GetCell(group, column+rank)
+		}
+		return nodes
 	}
-	return hedge.MoveSuspectsLast(r.Transport, nodes)
+	return hedge.OrderCandidates(r.Transport, listCells(r.Layout.Parity()+1), func() []layout.NodeIndex { return listCells(len(group.Nodes)) })
 }
 
 // SelectIntermediaries returns the nodes through which the node sends a request with roleHash, or nil unless the cluster
@@ -107,11 +110,16 @@ func (r Router) SelectIntermediaries(roleHash uint64) []layout.NodeIndex {
 }
 
 // SelectOwners returns the nodes that the node asks to execute a request with roleHash, suspect nodes last.
-// In a wide cluster the node is an intermediary, and they are in its column.
+// In a wide cluster the node is an intermediary, and they are in its column. Otherwise they include the node itself.
 func (r Router) SelectOwners(roleHash uint64) []layout.NodeIndex {
 	placement := r.Layout.GetPlacement()
 	if !placement.IsWide() {
-		return hedge.SelectNodes(r.Transport, placement.StorageNodes(), roleHash, r.Layout.Parity()+2)
+		nodes := hedge.SelectNodes(r.Transport, placement.StorageNodes(), roleHash, r.Layout.Parity()+2)
+		if slices.Contains(nodes, r.Self) {
+			return nodes
+		}
+		// They are from all groups, so all may turn out to be down only during the call.
+		return hedge.MoveSuspectsLast(r.Transport, append(nodes, r.Self))
 	}
 	return hedge.SelectNodes(r.Transport, listColumn(placement, r.getServingColumn(placement, roleHash)), roleHash, ownerCount)
 }

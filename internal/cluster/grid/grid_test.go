@@ -69,6 +69,33 @@ func TestAllGatewaysReachOneOwnerThroughTheirPeers(t *testing.T) {
 	}
 }
 
+// The usual candidates of a role need not share a set, so all of them can be down within parity.
+func TestRolesOutlastTheirUsualCandidates(t *testing.T) {
+	for _, storageNodeCount := range []int{15, 43} {
+		cluster := newLayout(t, storageNodeCount)
+		groups := cluster.GetPlacement().Groups()
+		for name, selectNodes := range map[string]func(Router, uint64) []layout.NodeIndex{
+			"owners": Router.SelectOwners,
+			"in group": func(router Router, hash uint64) []layout.NodeIndex {
+				return router.SelectInGroup(&groups[len(groups)-1], int(hash))
+			},
+		} {
+			for hash := range uint64(100) {
+				var suspects []layout.NodeIndex
+				router := Router{Layout: cluster, Transport: suspectingTransport{isSuspect: func(node layout.NodeIndex) bool { return slices.Contains(suspects, node) }}}
+				usual := selectNodes(router, hash)
+				if name == "owners" && !cluster.IsWide() && !slices.Contains(usual, router.Self) {
+					t.Fatalf("hash=%d: the owners %v lack the node itself, which is the only one known to be up", hash, usual)
+				}
+				suspects = slices.DeleteFunc(usual, func(node layout.NodeIndex) bool { return node == router.Self })
+				if nodes := selectNodes(router, hash); slices.ContainsFunc(nodes[:2], router.Transport.IsSuspect) {
+					t.Fatalf("storageNodeCount=%d, %s, hash=%d: expected two nodes that are not among %v, actual %v", storageNodeCount, name, hash, suspects, nodes)
+				}
+			}
+		}
+	}
+}
+
 type counterMessage = rpc.JSONMessage[int64]
 
 // Each node calls twice, the second time while the first execution is in flight.

@@ -18,6 +18,8 @@ const (
 	CheckInterval = 40 * time.Millisecond
 	// slowFactor times the latency of comparable calls is the latency at which a call is slow.
 	slowFactor = 3
+	// minResponsiveCount candidates give a role a node and its standby.
+	minResponsiveCount = 2
 	// nominalRoundTrip is the highest round trip for which Policy.MinDelay suffices. Above it all delays grow in
 	// proportion, so a call that contains hedged calls still waits for longer than they do.
 	nominalRoundTrip = 25 * time.Millisecond
@@ -104,9 +106,27 @@ func (p *Policy) admitAfterRefusals(now time.Time) bool {
 	return (last == nil || now.Sub(*last) >= delay) && p.refusalProbeTime.CompareAndSwap(last, new(now))
 }
 
-// SelectNodes returns up to count of nodes in the rendezvous order of roleHash, suspect nodes last.
+// SelectNodes returns the result of OrderCandidates for the first count of nodes, in the rendezvous order of roleHash.
 func SelectNodes(transport rpc.Transport, nodes []layout.NodeIndex, roleHash uint64, count int) []layout.NodeIndex {
-	return MoveSuspectsLast(transport, layout.RankNodes(nodes, roleHash, count))
+	return OrderCandidates(transport, layout.RankNodes(nodes, roleHash, count), func() []layout.NodeIndex { return layout.RankNodes(nodes, roleHash, len(nodes)) })
+}
+
+// OrderCandidates is MoveSuspectsLast for the usual candidates of a role. While fewer than minResponsiveCount of them respond, it
+// adds the first nodes of listEligible that do. No fixed number of candidates outlasts every failure that the sets survive, because
+// the candidates need not share a set (journal/decisions/cluster/failover.md).
+func OrderCandidates(transport rpc.Transport, candidates []layout.NodeIndex, listEligible func() []layout.NodeIndex) []layout.NodeIndex {
+	candidates = MoveSuspectsLast(transport, candidates)
+	responsiveCount := slices.IndexFunc(candidates[:min(len(candidates), minResponsiveCount)], transport.IsSuspect)
+	if responsiveCount < 0 {
+		return candidates
+	}
+	for _, node := range listEligible() {
+		if responsiveCount < minResponsiveCount && !slices.Contains(candidates, node) && !transport.IsSuspect(node) {
+			candidates = slices.Insert(candidates, responsiveCount, node)
+			responsiveCount++
+		}
+	}
+	return candidates
 }
 
 // MoveSuspectsLast reorders ranked in place, and keeps the order within both parts.

@@ -37,7 +37,7 @@ func newTestForwarder(t *testing.T, transport http.RoundTripper, endpoints ...st
 // newNode answers health checks itself.
 func newNode(t *testing.T, serve http.HandlerFunc) *httptest.Server {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != availablePath {
+		if request.URL.Path != s3client.AvailablePath {
 			serve(writer, request)
 		}
 	}))
@@ -175,7 +175,7 @@ type silentTransport struct {
 
 func (s *silentTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Host == "silent" {
-		if request.URL.Path != availablePath {
+		if request.URL.Path != s3client.AvailablePath {
 			s.requestCount.Add(1)
 		}
 		if s.isSilent.Load() {
@@ -223,7 +223,7 @@ type queueTransport struct {
 }
 
 func (q *queueTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path != availablePath {
+	if request.URL.Path != s3client.AvailablePath {
 		q.cores[request.URL.Host] <- struct{}{}
 		if time.Sleep(time.Millisecond); request.URL.Host == "slow" {
 			time.Sleep(2 * time.Millisecond)

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/system/timing"
 )
 
@@ -50,7 +51,7 @@ type modelTransport struct {
 func (m modelTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: http.NoBody, ContentLength: -1}
 	var err error
-	if request.URL.Path != availablePath {
+	if request.URL.Path != s3client.AvailablePath {
 		response.Body, err = m.serve(request)
 	} else if !m.answersChecks {
 		err = waitForCancellation(request.Context())

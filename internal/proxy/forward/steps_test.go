@@ -19,6 +19,7 @@ import (
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/cluster/ticket"
+	"shardwalk/internal/s3/s3client"
 )
 
 // newTicketHandlers returns two nodes that run serve for each write, and forward tickets to each other.
@@ -32,7 +33,7 @@ func newTicketHandlersOn(t *testing.T, network *rpctest.Network, serve http.Hand
 		server := ticket.NewServer(t.Context(), ticket.Options{Node: node, Transport: transport, Mux: mux, Logger: slog.Default()})
 		transport.Serve(mux)
 		handlers = append(handlers, server.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path != availablePath {
+			if request.URL.Path != s3client.AvailablePath {
 				serve(writer, request)
 			}
 		})))
@@ -220,7 +221,7 @@ func TestTicketIsRepeatedIfANodeCannotReachItsGateway(t *testing.T) {
 		nodes := newTicketHandlersOn(t, network, newCommittingHandler(&commitCount))
 		network.Block(1, 0)
 		forwarder := newTestForwarder(t, handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path != availablePath {
+			if request.URL.Path != s3client.AvailablePath {
 				nodes[(requestCount.Add(1)-1)%2].ServeHTTP(writer, request)
 			}
 		}), "http://balancer")

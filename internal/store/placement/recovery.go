@@ -82,7 +82,8 @@ func (r *Recovery) changeLineageID(ctx context.Context) (*layout.Placement, erro
 	err := r.tables.UpdateTable(ctx, func(next *layout.Table) error {
 		next.Version-- // A cluster restart takes the slot of the next version.
 		next.AddClusterRestart(drawID())
-		next.IsLifecyclePaused, next.RecoveryID = true, drawID()
+		next.IsLifecyclePaused = true
+		next.RecoveryID = drawID()
 		return nil
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ package mirrors
 
 import (
 	"os"
+	"slices"
 	"testing"
 )
 
@@ -14,7 +15,7 @@ func TestLocalClusterUsesTheRootKeyOnlyIfNoKeyIsGiven(t *testing.T) {
 	operator, expected := newUser(cluster), cluster.readDigests("results")
 	environment := []string{"HOME=" + operator.home, "AWS_EC2_METADATA_DISABLED=true", "SHARDWALK_CLUSTER=" + cluster.cluster.ClusterFilePath}
 	deleteAll := []string{t.TempDir(), "s3://results", "--delete", "--max-delete", "100%"}
-	operator.environment = append(environment[:3:3], "AWS_ACCESS_KEY_ID=unknown", "AWS_SECRET_ACCESS_KEY=unknown")
+	operator.environment = slices.Concat(environment, []string{"AWS_ACCESS_KEY_ID=unknown", "AWS_SECRET_ACCESS_KEY=unknown"})
 	operator.runSync(1, deleteAll...)
 	operator.environment = environment
 	credentialsPath := operator.home + "/.aws/credentials"
@@ -22,7 +23,7 @@ func TestLocalClusterUsesTheRootKeyOnlyIfNoKeyIsGiven(t *testing.T) {
 	operator.runSync(1, deleteAll...)
 	expectDigests(t, expected, cluster.readDigests("results"))
 
-	operator.environment = append(environment[:3:3], "AWS_ACCESS_KEY_ID="+cluster.config.AccessKey, "AWS_SECRET_ACCESS_KEY="+cluster.config.SecretKey)
+	operator.environment = slices.Concat(environment, []string{"AWS_ACCESS_KEY_ID=" + cluster.config.AccessKey, "AWS_SECRET_ACCESS_KEY=" + cluster.config.SecretKey})
 	operator.runSync(0, "s3://results", operator.home+"/given")
 	requireSuccess(t, os.Remove(credentialsPath))
 	operator.environment = environment
