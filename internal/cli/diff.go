@@ -104,7 +104,7 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 		if directory := inventory.GetRecordedDirectory(listings[0], listings[1]); options.UsesRecordedPrefix && directory != "" {
 			fmt.Fprintf(command.ErrOrStderr(), "note: the keys are relative to %q\n", directory)
 		}
-		if end := listings[1].GetPassEnd(); !end.IsExact && output.counts[inventory.Deleted] > 0 {
+		if end := listings[1].GetPassEnd(); !end.IsExact {
 			fmt.Fprintf(command.ErrOrStderr(), "note: NEW is not exact, so it can lack an object that was renamed during its pass: %s\n", end.Reason)
 		}
 		fmt.Fprintln(command.ErrOrStderr(), output.formatCounts())

@@ -83,3 +83,44 @@ func TestDiffRefusesAPrefixThatNewCannotContain(t *testing.T) {
 		f.expectOutput("diff part part --prefix="+prefix, "")
 	}
 }
+
+func TestEveryOutputSaysThatItsPassIsNotExact(t *testing.T) {
+	f := newDiffFixture(t)
+	f.expectOutput("ls s3://data -o old", "")
+	for _, command := range []string{"ls s3://data --apply-changes", "ls s3://data --scope scope", "ls s3://data --format parquet", "diff old s3://data"} {
+		if status, _, stderr := runCommand(command); status != 0 || !strings.Contains(stderr, "is not exact") {
+			t.Errorf("%s: expected a note, actual status %d and %q", command, status, stderr)
+		}
+	}
+}
+
+func TestManifestAppearsOnlyAfterItsScopeRecord(t *testing.T) {
+	f := newDiffFixture(t)
+	f.requireSuccess(os.Mkdir(".new.scope", 0o700)) // No file can replace it.
+	f.expectFailure("ls s3://data -o new", ".new.scope")
+	if _, err := os.Stat("new"); err == nil {
+		t.Error("the manifest has appeared without its scope record")
+	}
+}
+
+func TestDiffHonorsTheLogicalTypesOfParquet(t *testing.T) {
+	type localRow struct {
+		Key  string `parquet:"key"`
+		Size uint32 `parquet:"size"`
+		ETag string `parquet:"e_tag"`
+		Time int64  `parquet:"last_modified_date,timestamp(millisecond:local)"`
+	}
+	type decimalRow struct {
+		Key  string `parquet:"key"`
+		Size int64  `parquet:"size,decimal(3:18)"`
+		ETag string `parquet:"e_tag"`
+		Time int64  `parquet:"last_modified_date,timestamp(millisecond)"`
+	}
+	f := newDiffFixture(t)
+	f.writeFile("text", "a\t3221225472\t"+testETag+"\t2027-01-01T00:00:00.000Z\n")
+	f.writeFile("local", encodeParquet(t, localRow{"a", 3 << 30, testETag, 0}))
+	f.writeFile("decimal", encodeParquet(t, decimalRow{"a", 3000 << 30, testETag, 0}))
+	f.expectOutput("diff text local", "")
+	f.expectRefusal("text local --times", "time zone")
+	f.expectRefusal("text decimal", "decimal")
+}

@@ -206,6 +206,8 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 			if path != "" {
 				fmt.Fprintf(command.ErrOrStderr(), "wrote %s objects to %s in %.1f s; it reflects all writes before %s\n%s\n",
 					humanize.Comma(int64(position.ObjectCount)), path, time.Since(start).Seconds(), position.StartedAt.Format(time.RFC3339), formatPassEnd(source.GetPassEnd()))
+			} else if (source.TracksChanges || source.AppliesChanges) && !source.GetPassEnd().IsExact {
+				fmt.Fprintln(command.ErrOrStderr(), formatPassEnd(source.GetPassEnd()))
 			}
 			if scopePath == "" {
 				return nil

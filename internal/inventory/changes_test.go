@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -155,5 +157,39 @@ func TestDiffWithoutTemporarySpaceComparesTheRows(t *testing.T) {
 	actual, err := collectChanges(t, &memoryListing{rows: rows}, newer)
 	if end := newer.GetPassEnd(); err != nil || len(actual) > 0 || end.IsExact || !strings.Contains(end.Reason, "TMPDIR") {
 		t.Errorf("expected no change and a pass that is not exact, actual %q and the reason %q (%v)", actual, end.Reason, err)
+	}
+}
+
+// The next comparison would apply the changes to its older side, and so never report them.
+func TestDiffWithoutTemporarySpaceDropsNoChangesOfAManifest(t *testing.T) {
+	directory := t.TempDir()
+	for name, counts := range map[string]struct{ rowCount, changeCount int }{"many rows": {80_000, 1}, "many changes": {1, 80_000}} {
+		listing, path := &memoryListing{rows: map[string]string{}, final: map[string]string{}}, filepath.Join(directory, name)
+		for index := range counts.rowCount {
+			listing.rows[fmt.Sprint(index)] = "etag"
+		}
+		for index := range counts.changeCount {
+			listing.final[fmt.Sprintf("added/%040d", index)] = "etag"
+		}
+		var rows []byte
+		var keys keySummary
+		t.Setenv("TMPDIR", directory)
+		err := listing.VisitEntries(t.Context(), func(entry *Entry) error {
+			keys.addEntry(entry)
+			rows = fmt.Appendf(rows, "%s\t0\t%s\t2027-01-01T00:00:00.000Z\n", entry.Key, entry.ETag)
+			return nil
+		})
+		if err := errors.Join(err, os.WriteFile(path, rows, 0o600), listing.writeScopeFile(path, path, keys)); err != nil {
+			t.Fatal(err)
+		}
+		listing.end.Close()
+		older := &memoryListing{rows: listing.rows}
+		if actual, err := collectChanges(t, older, &ManifestFile{Path: path}); err != nil || len(actual) != counts.changeCount {
+			t.Fatalf("%s: expected %d changes, actual %d (%v)", name, counts.changeCount, len(actual), err)
+		}
+		t.Setenv("TMPDIR", filepath.Join(directory, "absent"))
+		if _, err := collectChanges(t, &ManifestFile{Path: path}, older); err == nil || !strings.Contains(err.Error(), "TMPDIR") {
+			t.Errorf("%s: expected an error that names TMPDIR, actual %v", name, err)
+		}
 	}
 }

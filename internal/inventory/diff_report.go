@@ -41,6 +41,10 @@ func (c *comparison) openChanges() (sides [2]*nameChanges, err error) {
 	for index, listing := range [2]Listing{c.older, c.newer} {
 		end := listing.GetPassEnd()
 		if commonErr != nil && end.ChangeCount > 0 {
+			// Another comparison with the same manifest would apply the changes, and count them as reported.
+			if manifest, isManifest := listing.(*ManifestFile); isManifest {
+				return sides, fmt.Errorf("apply the changes of manifest %s: %w", manifest.Path, commonErr)
+			}
 			end.markInexact(commonErr.Error())
 		}
 		sides[index] = &nameChanges{reader: newChangeReader(end.changes.NewReader()), prefix: []byte(listing.GetPrefix()), nameOffset: getNameOffset(listing)}

@@ -67,8 +67,9 @@ func (e *rowGroupEncoder) commitRowGroup() error {
 	return err
 }
 
+// newParquetWriter must not use parquet.SkipPageBounds, with which the column index states empty bounds instead of none.
 func newParquetWriter(output io.Writer) *parquet.GenericWriter[parquetRow] {
-	return parquet.NewGenericWriter[parquetRow](output, parquet.SkipPageBounds("e_tag"), parquet.WriteBufferSize(1<<20),
+	return parquet.NewGenericWriter[parquetRow](output, parquet.WriteBufferSize(1<<20),
 		parquet.SortingWriterConfig(parquet.SortingColumns(parquet.Ascending("key"))))
 }
 

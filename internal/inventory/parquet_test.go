@@ -25,6 +25,29 @@ func TestRowGroupsAreCommittedInKeyOrder(t *testing.T) {
 	}
 }
 
+// Readers skip a page whose bounds in the column index exclude the value that a query asks for.
+func TestColumnIndexBoundsContainTheValues(t *testing.T) {
+	content := newFixture(t).requireExactManifest(t, Parquet)
+	file, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows := make([]parquet.Row, 1)
+	group := file.RowGroups()[0]
+	if _, err := group.Rows().ReadRows(rows); err != nil {
+		t.Fatal(err)
+	}
+	for column, chunk := range group.ColumnChunks() {
+		index, err := chunk.ColumnIndex()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if value := rows[0][column]; chunk.Type().Compare(index.MinValue(0), value) > 0 || chunk.Type().Compare(index.MaxValue(0), value) < 0 {
+			t.Errorf("column %d: the value %q is outside its page's bounds %q and %q", column, value, index.MinValue(0), index.MaxValue(0))
+		}
+	}
+}
+
 // BenchmarkEncode measures 10,000 entries like those of the listing wave.
 func BenchmarkEncode(b *testing.B) {
 	const entryCount = 10_000

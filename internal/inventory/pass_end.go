@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"iter"
@@ -80,6 +81,8 @@ type PassEnd struct {
 
 	changes spool.File
 	buffer  []byte
+	// spoolErr is the first failure to store a change.
+	spoolErr error
 	// listed is nil unless the scan has kept its blocks.
 	listed *blockSpool
 }
@@ -89,6 +92,7 @@ func (e *PassEnd) appendChange(change *KeyChange) error {
 	e.ChangeCount++
 	e.buffer = change.appendRecord(e.buffer[:0])
 	_, err := e.changes.Write(e.buffer)
+	e.spoolErr = cmp.Or(e.spoolErr, err)
 	return err
 }
 

@@ -109,7 +109,8 @@ func (m *ManifestFile) VisitEntries(ctx context.Context, visit func(*Entry) erro
 		}
 		return visit(entry)
 	})
-	if err != nil {
+	// A failure of TMPDIR says nothing about the scope record, which another comparison would apply.
+	if err = cmp.Or(m.end.spoolErr, err); err != nil {
 		return fmt.Errorf("read manifest %s: %w", m.Path, err)
 	}
 	if m.scope != nil && (m.scope.ObjectCount != keys.ObjectCount || m.scope.KeyDigest != keys.KeyDigest) {

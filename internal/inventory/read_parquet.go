@@ -86,6 +86,9 @@ func newParquetSchema(columns []parquetread.Column) (*parquetSchema, error) {
 		if actual := columns[index].Type.V; !slices.Contains(parquetColumnTypes[column], actual) {
 			return nil, fmt.Errorf("column %q has the type %s, expected one of %s", names[index], actual, parquetColumnTypes[column])
 		}
+		if columns[index].Scale.V != 0 {
+			return nil, fmt.Errorf("column %q is a decimal with the scale %d, expected no fraction", names[index], columns[index].Scale.V)
+		}
 		if schema.columns = append(schema.columns, columns[index]); column >= isLatestColumn {
 			schema.currentObjectFlags = append(schema.currentObjectFlags, column == isLatestColumn)
 		}
@@ -94,11 +97,13 @@ func newParquetSchema(columns []parquetread.Column) (*parquetSchema, error) {
 	return &schema, nil
 }
 
-// getUnitsPerMillisecond returns 0 if the column has no unit, or two different ones: a footer has no checksum.
+// getUnitsPerMillisecond returns 0 if the column has no time zone, no unit, or two different ones: a footer has no checksum.
 func getUnitsPerMillisecond(column parquetread.Column) int64 {
 	legacyUnits := map[deprecated.ConvertedType]int64{deprecated.TimestampMillis: 1, deprecated.TimestampMicros: 1e3}[column.ConvertedType.V]
 	units := legacyUnits
-	if timestamp, ok := column.LogicalType.Value.(*format.TimestampType); ok {
+	if timestamp, ok := column.LogicalType.Value.(*format.TimestampType); ok && !timestamp.IsAdjustedToUTC {
+		return 0
+	} else if ok {
 		switch timestamp.Unit.Value.(type) {
 		case *format.MilliSeconds:
 			units = 1
@@ -126,6 +131,8 @@ func (s *parquetSchema) parseRow(row []parquetread.Value, entry *Entry) (err err
 	}
 	if row[sizeColumn].IsNull {
 		entry.Size = unknownValue
+	} else if s.columns[sizeColumn].ConvertedType.V == deprecated.Uint32 {
+		entry.Size = int64(uint32(entry.Size))
 	} else if s.columns[sizeColumn].Type.V == format.Double {
 		size := math.Float64frombits(uint64(entry.Size))
 		if entry.Size = int64(size); float64(entry.Size) != size {

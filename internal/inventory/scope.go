@@ -102,8 +102,9 @@ func getScopePath(manifestPath string) string {
 	return directory + "." + strings.TrimSuffix(name, ".gz") + ".scope"
 }
 
-func (s *Source) writeScopeFile(manifestPath string, keys keySummary) error {
-	info, err := os.Stat(manifestPath)
+// writeScopeFile gives the record the permissions of the rows, which are at rowsPath so far.
+func (s *Source) writeScopeFile(manifestPath, rowsPath string, keys keySummary) error {
+	info, err := os.Stat(rowsPath)
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func Write(ctx context.Context, source *Source, format Format, output io.Writer)
 	source.TracksChanges = source.TracksChanges || isRedirected || format == Parquet
 	position, err := writeFrom(ctx, source, format, output, Position{StartedAt: time.Now()}, func(Position) {})
 	if err == nil && isRedirected && format != Parquet {
-		_ = source.writeScopeFile(path, position.keySummary)
+		_ = source.writeScopeFile(path, path, position.keySummary)
 	}
 	return position, err
 }
@@ -146,14 +146,12 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 	if format == Parquet {
 		return position, file.Publish()
 	}
-	// A crash between these steps leaves no scope file, rather than that of another listing.
-	if err := removeScopeFile(file.finalPath); err != nil {
+	// The record comes first, because a job may read the manifest as soon as it appears. The rows are synced by now, so only the
+	// rename lies between the two. An earlier manifest beside the new record does not match its digests.
+	if err := source.writeScopeFile(file.finalPath, file.Name(), position.keySummary); err != nil {
 		return position, err
 	}
-	if err := file.Publish(); err != nil {
-		return position, err
-	}
-	return position, source.writeScopeFile(file.finalPath, position.keySummary)
+	return position, file.Publish()
 }
 
 // PartialFile is an output file in progress, locked against other processes.

@@ -92,10 +92,22 @@ def test_complete_listing_is_read_once(program: FakeProgram, consumer: str) -> N
     reader = shardwalk.scan("s3://bucket", program=program.write_script())
     assert CONSUMERS[consumer](reader) == reader.summary.object_count == 60000
     program.assert_ended()
-    assert list(reader) == []
-    if consumer not in ("iteration", "dataset", "polars from_arrow"):  # These only ask for the next batch.
+    if consumer in ("iteration", "dataset", "polars from_arrow"):  # These only ask for the next batch.
+        assert list(reader) == []
+        return
+    for read_again in (list, CONSUMERS[consumer]):
         with pytest.raises(Exception, match="already been read"):
-            CONSUMERS[consumer](reader)
+            read_again(reader)
+
+
+def test_rows_of_an_exported_stream_are_not_iterated(program: FakeProgram) -> None:
+    with shardwalk.scan("s3://bucket", program=program.write_script()) as reader:
+        exported = pyarrow.RecordBatchReader.from_stream(reader)
+        row_count = len(exported.read_next_batch())
+        for read_again in (*CONSUMERS.values(), shardwalk.ScanReader.read_next_batch_with_custom_metadata):
+            with pytest.raises(Exception, match="already been read"):
+                read_again(reader)
+        assert row_count + len(exported.read_all()) == 60000
 
 
 @pytest.mark.parametrize("consumer", ["pyarrow", "pandas", "pandas stream", "polars", "duckdb", "duckdb capsule"])

@@ -31,6 +31,11 @@ def test_rows_equal_those_of_boto3(store: Store) -> None:
     assert reader.summary.is_exact == (store.name == "shardwalk") == (reader.summary.reason is None)
 
 
+def test_pass_that_is_not_exact_warns(store: Store, recwarn: pytest.WarningsRecorder) -> None:
+    list_keys(f"s3://{store.bucket}/p")
+    assert any("is not exact" in str(warning.message) for warning in recwarn) == (store.name != "shardwalk")
+
+
 def test_each_library_reads_all_rows(store: Store) -> None:
     location = f"s3://{store.bucket}/p"
     assert len(shardwalk.scan(location).read_pandas()) == 1010

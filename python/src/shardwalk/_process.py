@@ -1,6 +1,7 @@
 """Runs `shardwalk ls`, and presents its output as a file that cannot end early without an error."""
 
 import atexit
+import contextlib
 import dataclasses
 import io
 import json
@@ -10,12 +11,14 @@ import subprocess
 import tempfile
 import threading
 import time
+import warnings
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import cast
 
+ALREADY_READ_MESSAGE = "the reader has already been read, in whole or in part; call scan again, or keep the table of read_all"
 _READER_EXIT_TIMEOUT_SECONDS = 2.0
 _THREAD_DELAY_SECONDS = 0.25
 
@@ -116,6 +119,8 @@ class ListingProcess:
         self.offset = 0
         self._location, self._apply_changes = location, apply_changes
         self._failure: str | None = None
+        # It is None while any thread may read, and 0 while none may.
+        self._reading_thread_id: int | None = None
         self._directory = Path(tempfile.mkdtemp(prefix="shardwalk-scan-"))
         command = [program, "ls", "--format=arrow", f"--scope={self._directory / 'scope'}", f"--apply-changes={apply_changes}", *flags, "--", location]
         try:
@@ -131,8 +136,19 @@ class ListingProcess:
         self._error_reader.start()
         _background_readers.all_listings.add(self)
 
+    @contextlib.contextmanager
+    def read_exclusively(self) -> Iterator[None]:
+        """Refuse every read outside such a block from now on. pyarrow's scanner passes by the methods of ScanReader."""
+        self._reading_thread_id = threading.get_ident()
+        try:
+            yield
+        finally:
+            self._reading_thread_id = 0
+
     def read(self, byte_count: int) -> bytes:
         """Return the last bytes only after the program has succeeded, because Arrow takes the end of a file for the end of the stream."""
+        if self._reading_thread_id not in (None, threading.get_ident()):
+            raise ScanError(ALREADY_READ_MESSAGE)
         _background_readers.record_read(self, is_last=False)
         try:
             data = self._read_output(byte_count)
@@ -175,6 +191,8 @@ class ListingProcess:
         if status == 0 and scope_path.exists():
             self.summary = _read_summary(scope_path, self._apply_changes)
             self._release()
+            if self._apply_changes and not self.summary.is_exact:
+                warnings.warn(f"the listing of {self._location} is not exact: {self.summary.reason}", RuntimeWarning, stacklevel=1)
             return
         self._error_reader.join()
         message = self._error_output.decode(errors="replace").strip()

@@ -8,12 +8,11 @@ from datetime import UTC, date, datetime, timedelta
 
 import pyarrow.ipc
 
-from shardwalk._process import ListingProcess, ScanError, ScanSummary
+from shardwalk._process import ALREADY_READ_MESSAGE, ListingProcess, ScanError, ScanSummary
 
 TimeBound = datetime | date | timedelta | str
 
 _LIST_OPTIONS = ("endpoints", "include", "exclude")
-_ALREADY_READ_MESSAGE = "the reader has already been read, in whole or in part; call scan again, or keep the table of read_all"
 
 
 class ScanReader(pyarrow.ipc.RecordBatchStreamReader):  # type: ignore[misc]
@@ -22,6 +21,7 @@ class ScanReader(pyarrow.ipc.RecordBatchStreamReader):  # type: ignore[misc]
     def __init__(self, process: ListingProcess) -> None:
         self._process = process
         self._consumer_lock = threading.Lock()
+        self._is_read_in_batches = False
         super().__init__(process)
         self._first_batch_offset = process.offset
 
@@ -35,20 +35,41 @@ class ScanReader(pyarrow.ipc.RecordBatchStreamReader):  # type: ignore[misc]
         self._acquire_rows()
         return super().read_all()
 
+    def read_next_batch(self) -> pyarrow.RecordBatch:
+        """Read one batch. It raises `ScanError` if `read_all` or an exported stream has taken the rows."""
+        self._acquire_batches()
+        return super().read_next_batch()
+
+    def read_next_batch_with_custom_metadata(self) -> object:
+        """Like `read_next_batch`."""
+        self._acquire_batches()
+        return super().read_next_batch_with_custom_metadata()
+
+    def _acquire_batches(self) -> None:
+        """An exported stream is read by a thread that outlasts its query, so the rest of its rows are no one else's."""
+        if not self._is_read_in_batches and not self._consumer_lock.acquire(blocking=False):
+            self._process.raise_failure()
+            raise ScanError(ALREADY_READ_MESSAGE)
+        self._is_read_in_batches = True
+
     def _generate_all_batches(self) -> Iterator[pyarrow.RecordBatch]:
         self._acquire_rows()
-        yield from iter(self.read_next_batch, None)
+        yield from iter(self._read_exported_batch, None)
+
+    def _read_exported_batch(self) -> pyarrow.RecordBatch:
+        with self._process.read_exclusively():
+            return super().read_next_batch()
 
     def _acquire_rows(self) -> None:
         self._check_unread()
         if not self._consumer_lock.acquire(blocking=False):  # It is never released.
-            raise ScanError(_ALREADY_READ_MESSAGE)
+            raise ScanError(ALREADY_READ_MESSAGE)
 
     def _check_unread(self) -> None:
         """Refuse a second consumer, which would take some of the rows for all of them."""
         self._process.raise_failure()
         if self._process.offset != self._first_batch_offset:
-            raise ScanError(_ALREADY_READ_MESSAGE)
+            raise ScanError(ALREADY_READ_MESSAGE)
 
     @property
     def summary(self) -> ScanSummary:
