@@ -38,9 +38,10 @@ func (r *versionReference) addVersion(key string, isMarker bool) {
 		request.Method, request.Body = http.MethodPut, fmt.Append(nil, r.writeCount)
 		version.ETag, version.Size = fmt.Sprintf("%x", md5.Sum(request.Body)), int64(len(request.Body))
 	}
-	_, header, err := r.cluster.nodes[0].client.Write(r.cluster.t.Context(), request)
+	response, err := r.cluster.nodes[0].client.Do(r.cluster.t.Context(), request)
 	requireNoError(r.cluster.t, err)
-	if version.ID = header.Get("X-Amz-Version-Id"); !r.isVersioned {
+	requireNoError(r.cluster.t, response.Body.Close())
+	if version.ID = response.Header.Get("X-Amz-Version-Id"); !r.isVersioned {
 		version.ID, r.histories[key] = "null", nil
 	}
 	r.histories[key] = slices.Insert(r.histories[key], 0, version)
