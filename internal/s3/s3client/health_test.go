@@ -114,3 +114,20 @@ func TestHedgeLeavesASilentEndpointBeforeALongDelay(t *testing.T) {
 		winner.Release()
 	})
 }
+
+func TestTimeOfAStoppedProcessDoesNotExhaustTheRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rack, attemptCount := new(failingRack), 0
+		rack.isRecovered.Store(true)
+		err := rack.newGroup(t).Retry(t.Context(), 0, func(ctx context.Context, client *s3client.Client) error {
+			if attemptCount++; attemptCount == 2 {
+				return nil
+			}
+			time.Sleep(time.Hour)
+			return ctx.Err()
+		})
+		if err != nil {
+			t.Errorf("expected a second attempt, actual %v", err)
+		}
+	})
+}

@@ -4,6 +4,7 @@
 | --- | --- |
 | [capacity-2](capacity-2.md) | `--safe-to-stop` counted on a healing disk for PUTs |
 | [clients-6](clients-6.md) | a request outlives the revocation of its access key |
+| [failover-1](failover-1.md) | a lost rack could take all owners of a block, or all servers of a feed |
 | [flakes-1](flakes-1.md) | listeners use Multipath TCP where the kernel has it |
 | [late-status](late-status.md) | a late answer made the status page healthy during an outage |
 | [leads-1b](leads-1b.md) | a failed lookup at the start lasts for the life of the process |

@@ -30,6 +30,7 @@
 | [operator-8](operator-8.md) | one unrestored node stops a restored cluster |
 | [operator-11](operator-11.md) | an unrestored disk of an earlier release deletes restored objects |
 | [placement-2](placement-2.md) | a backup that was refreshed in place is refused |
+| [procedures-6](procedures-6.md) | step 6 of the recovery runbook reverted intact objects |
 | [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused |
 | [recheck-2](recheck-2.md) | two unrelated rollbacks counted as the restore of a whole set |
 | [recheck-3](recheck-3.md) | a drill copy took the original cluster out of service |

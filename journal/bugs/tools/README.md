@@ -13,15 +13,25 @@
 | [connectors-11](connectors-11.md) | `ls --resume` joined the keys of two buckets |
 | [connectors-12](connectors-12.md) | an output replaced the symbolic link that named it |
 | [diff-recorded-prefix](diff-recorded-prefix.md) | `diff` of two manifests named keys differently than `diff` with their location |
+| [failover-2](failover-2.md) | the tools and the proxy kept meeting a silent rack |
+| [field-4](field-4.md) | a misread AWS profile sent `sync --delete` to the other store |
 | [histories-1](histories-1.md) | the proxy answers 400 when a node fails during a slow upload |
 | [interfaces-4](interfaces-4.md) | a download through the proxy is aborted when it slows down |
 | [interfaces-5](interfaces-5.md) | `diff` refused saved manifests for their times |
+| [mirror-5](mirror-5.md) | a pass that was not exact did not always say so |
+| [mirror-11](mirror-11.md) | with a full `TMPDIR`, `diff` dropped differences for good |
+| [mirror-14](mirror-14.md) | a manifest appeared before its scope record |
+| [mirror-16](mirror-16.md) | reading a `scan` after a DuckDB `LIMIT` gave corrupt batches |
 | [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
+| [readers-1](readers-1.md) | a Parquet manifest's column index said that every ETag is empty |
+| [readers-2](readers-2.md) | `ls` failed after its own process had been stopped for a minute |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
 | [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
 | [scan-shared-streams](scan-shared-streams.md) | two consumers of one `scan` shared its rows |
 | [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
+| [spec-1](spec-1.md) | `undelete` destroyed versions where versioning was suspended |
+| [spec-9](spec-9.md) | `diff` ignored Parquet's logical types |
 | [sync-check-under-writes](sync-check-under-writes.md) | `sync --check` misjudged the keys that were written during it |
 | [sync-deferred-deletes](sync-deferred-deletes.md) | `sync --delete` kept most deleted objects of a busy bucket |
 | [sync-hidden-overlap](sync-hidden-overlap.md) | a bind mount or a second URL hid an overlap, and `sync --delete` removed the source |
@@ -35,6 +45,10 @@
 | [tools-6](tools-6.md) | `ls` omitted objects at a fractional bound |
 | [tools-7](tools-7.md) | a proxy panics after a cold start |
 | [tools-8](tools-8.md) | `ls` waited for a paused node after the others had answered 501 |
+| [user-1](user-1.md) | the return from a second site deleted unreplicated writes |
+| [user-4](user-4.md) | a given read-only key was replaced by the root key |
+| [user-5](user-5.md) | `undelete` restored an object that was deleted before `--since` |
+| [user-7](user-7.md) | two sites with their own certificate authorities could not be synced |
 | [W3](W3.md) | one common object tied a manifest without a scope record to a bucket |
 | [W4](W4.md) | `diff` missed an object that changed and changed back |
 | [W5](W5.md) | `diff` could miss a moved object under both names |

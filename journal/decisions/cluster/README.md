@@ -14,3 +14,4 @@
 | [private-authority](private-authority.md) | Derive a certificate authority from the cluster secret; the check for load balancers. |
 | [state-directory](state-directory.md) | What the cache directory held, and where a node now keeps its state. |
 | [status-page](status-page.md) | A status page that does not raise false alarms. |
+| [failover](failover.md) | A role extends to nodes that respond, and clients find a lost rack by health checks. |

@@ -11,3 +11,4 @@
 | [sync](sync.md) | `shardwalk sync`: a spooled plan, state in sorted runs, deletes on evidence, and MD5 in vector lanes. |
 | [python-package](python-package.md) | How `accelerate` reached a thirteenth of boto3's time, and why `scan` spools its rows. |
 | [watch-failover](watch-failover.md) | Why watches were lost under overload, and a bounded second read. |
+| [runbooks](runbooks.md) | A recovery and a return from a second site copy only named keys, and a mirror does not follow a loss. |

@@ -39,6 +39,8 @@ The common cause is that `sync` makes two sides equal, and these procedures need
 
 **Wrong guess:** that drawing the id in the recovery suffices. `--delete-lost` on a set that has its quorum, after bit rot or as the second command of the runbook, changed no table. It now draws one too, before it deletes.
 
+**The mirror's loss** was then also shown on 0.4.0, as operators-3: the second-site job deleted the last copies of 40 objects.
+
 **Cost.** One `report` call for each listing of a source bucket. After a recovery, a restore or a move of disks by `restore`, every job that reads the cluster fails until its owner accepts the id. The table and the block API each gain an optional field.
 
 **Not covered.** A run without state, and a source that is a new bucket of the same name, whose state has another name.
