@@ -155,13 +155,7 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 		b.editState().FloorTarget, b.highest = step.FloorTarget, max(b.highest, step.FloorTarget)
 	}
 	stored := b.getHealingStatus().SyncCursors
-	cursors := slices.Clone(stored)
-	for index, cursor := range step.SyncCursors {
-		if cursor != (diskapi.Cursor{}) && index != int(b.disk.id.Index) {
-			cursors[index] = cursor
-		}
-	}
-	if !slices.Equal(cursors, stored) {
+	if cursors := b.advanceCursors(stored, step.SyncCursors); !slices.Equal(cursors, stored) {
 		b.editState().SyncCursors = cursors
 	}
 	for _, mark := range step.OrphanMarks {
@@ -176,6 +170,19 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 		b.expireOrphanMarks(step.ExpiredWriteID)
 	}
 	return nil
+}
+
+// advanceCursors returns stored with the peers' nonzero elements of incoming. No cursor moves backward within a boot: a session
+// starts at the oldest cursors of its members, and the newer ones are the evidence of a rollback (I12).
+func (b *batch) advanceCursors(stored, incoming []diskapi.Cursor) []diskapi.Cursor {
+	cursors := slices.Clone(stored)
+	for index, cursor := range incoming {
+		isOlder := cursor.BootID == stored[index].BootID && cursor.Sequence < stored[index].Sequence
+		if cursor != (diskapi.Cursor{}) && index != int(b.disk.id.Index) && !isOlder {
+			cursors[index] = cursor
+		}
+	}
+	return cursors
 }
 
 // isWriteMarked reports whether a write may no longer be committed.

@@ -26,7 +26,7 @@ const (
 	maxReplyValueBytes = 4 << 20
 )
 
-// changePage collects whole log entries in result, until they hold limit changes or maxReplyValueBytes of values.
+// changePage collects whole log entries in result, until they hold limit changes or maxReplyValueBytes of keys and values.
 type changePage struct {
 	result            *diskapi.ChangesResult
 	limit, valueBytes int
@@ -35,7 +35,7 @@ type changePage struct {
 func (p *changePage) addChanges(changes ...diskapi.Change) {
 	p.result.Changes = append(p.result.Changes, changes...)
 	for index := range changes {
-		p.valueBytes += len(changes[index].Record.Value)
+		p.valueBytes += len(changes[index].Key) + len(changes[index].Record.Value)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxFullSyncPacing is how long a full sync yields to clients. The change logs must still have its heads at its end.
+	// maxFullSyncPacing is how long a full sync yields to clients. No purge runs until its end.
 	maxFullSyncPacing = time.Minute
 	// standbySyncDelay precedes a full sync by any but the preferred coordinator. While a set is handed over or
 	// overloaded, many nodes take over for a moment, and each would start its own.
@@ -39,7 +39,7 @@ type syncHistory struct {
 	localIndex layout.DiskIndex
 	// earliestStart is when the first full sync may begin.
 	earliestStart time.Time
-	// isLogBroken is set if the last session could not read a change log.
+	// isLogBroken is set from a failed read of a change log until the next checkpoint.
 	isLogBroken bool
 	fullSyncs   []*fullSync
 }
@@ -86,20 +86,33 @@ func (h *syncHistory) resumeFullSync(current *membership, heads []diskapi.Cursor
 	return resumed
 }
 
-// compareAllRecords finishes progress.
+// compareAllRecords finishes progress. It follows the change logs meanwhile, so that clients cannot overrun them however
+// long it takes. No checkpoint is stored before its end, because synced holds only below progress.nextKey.
 func (t *tail) compareAllRecords(ctx context.Context, progress *fullSync, history *syncHistory) error {
 	pacer, reader := history.newPacer(), t.newReader()
 	reader.reference = t.members & newMask(history.localIndex)
 	defer pacer.Finish()
 	deadline := progress.startTime.Add(maxFullSyncPacing)
 	pacer.YieldUntil(ctx, deadline)
+	followTime := time.Now()
 	return reader.scanFrom(ctx, progress.nextKey, func(scanned *page) error {
 		if err := t.repairPage(ctx, scanned); err != nil {
 			return err
 		}
-		if progress.nextKey = scanned.end; scanned.end != keyspaceEnd {
-			pacer.YieldUntil(ctx, deadline)
+		if progress.nextKey = scanned.end; scanned.end == keyspaceEnd {
+			return nil
 		}
+		if time.Since(followTime) >= checkpointInterval {
+			heads, err := t.inspectMembers(ctx)
+			if err == nil {
+				err = t.follow(ctx, heads, nil)
+			}
+			if err != nil {
+				return err
+			}
+			progress.heads, followTime = slices.Clone(t.synced), time.Now()
+		}
+		pacer.YieldUntil(ctx, deadline)
 		return nil
 	})
 }

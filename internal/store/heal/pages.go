@@ -149,7 +149,11 @@ type keySet map[record.Key]struct{}
 
 // lookUpKeys visits keys, in ascending pages.
 func (r *pageReader) lookUpKeys(ctx context.Context, keys keySet, visit func(*page) error) error {
-	for remaining := slices.Sorted(maps.Keys(keys)); len(remaining) > 0; {
+	return r.lookUpSortedKeys(ctx, slices.Sorted(maps.Keys(keys)), visit)
+}
+
+func (r *pageReader) lookUpSortedKeys(ctx context.Context, remaining []record.Key, visit func(*page) error) error {
+	for len(remaining) > 0 {
 		chunk := remaining[:min(len(remaining), pageSize)]
 		lookups, err := setCall[diskapi.LookupRequest, diskapi.ScanResult]{
 			operation: "lookup", method: diskapi.Lookup, disks: r.disks, required: r.required, essential: r.essential, check: r.checkResult,

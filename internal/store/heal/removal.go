@@ -185,7 +185,8 @@ func (m *membership) retireDisks(ctx context.Context, disks layout.DiskMask, log
 		return err
 	}
 	// After this sync the members alone hold Q copies of every acknowledged record, on which catchUp.retired relies.
-	if err := logs.drain(ctx, heads); err != nil {
+	// It stores no checkpoint, which would name the boots from before the last step, and so fail.
+	if err := logs.drain(ctx, heads, nil); err != nil {
 		return err
 	}
 	if err := m.client.checkHealthyQuorum(ctx, m.members, false); err != nil {

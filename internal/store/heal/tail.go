@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -19,6 +22,10 @@ const (
 	inFlightGrace = 900 * time.Millisecond
 	// drainPollInterval paces the reads of a caller that waits for writes in flight.
 	drainPollInterval = 100 * time.Millisecond
+	// logPageSize is the number of changes that one call reads. A coordinator follows at most that many writes in a round trip.
+	logPageSize = 4 * pageSize
+	// maxConcurrentRepairs bounds the pages of keys that are being looked up or written back.
+	maxConcurrentRepairs = 4
 	// maxPendingCount bounds the changes that wait for the grace. Beyond it the oldest are repaired early.
 	maxPendingCount = 32 * pageSize
 	// maxStateEntries bounds the log entries that a coordinator's own steps add between two reads.
@@ -72,8 +79,8 @@ func openTail(ctx context.Context, current *membership, counters *metrics, histo
 		if progress.nextKey == "" {
 			counters.fullSyncs.Inc()
 		}
-		opened.synced, opened.hasUnstoredProgress = progress.heads, true
-		err = opened.compareAllRecords(ctx, progress, history)
+		opened.synced, opened.read, opened.hasUnstoredProgress = progress.heads, slices.Clone(progress.heads), true
+		return opened, opened.compareAllRecords(ctx, progress, history)
 	}
 	opened.read = slices.Clone(opened.synced)
 	return opened, err
@@ -101,9 +108,8 @@ func (t *tail) findOldestCursors(ctx context.Context, statuses *replies[diskapi.
 			if !isValid[cursor] {
 				unchecked, isValid[cursor] = unchecked.With(index), true
 			}
-			if cursor.Sequence < oldest[index].Sequence {
-				oldest[index] = cursor
-			}
+			// It keeps the current boot, so that a disk can compare it with the cursor that it has stored.
+			oldest[index].Sequence = min(oldest[index].Sequence, cursor.Sequence)
 		}
 		if _, err := t.readLogs(ctx, unchecked, cursors, 1); err != nil {
 			return nil, err
@@ -132,23 +138,31 @@ func (t *tail) selectBehind(cursors []diskapi.Cursor, heads *replies[diskapi.Sta
 }
 
 // follow reads the logs up to the heads, and repairs what is overdue. It makes no call if the set is idle.
-func (t *tail) follow(ctx context.Context, heads *replies[diskapi.Status]) error {
-	for behind := t.selectBehind(t.read, heads); behind != 0; behind = t.selectBehind(t.read, heads) {
+// storeProgress, unless nil, runs between two reads of a backlog, so that the end of a session does not lose its work.
+func (t *tail) follow(ctx context.Context, heads *replies[diskapi.Status], storeProgress func(context.Context) error) error {
+	for behind := t.selectBehind(t.read, heads); behind != 0; {
+		readTime := time.Now()
 		if err := t.readBatch(ctx, behind); err != nil {
 			return err
 		}
-		// Until all logs are read, a change that seems to be missing may just be further on.
-		if err := t.settleBatches(ctx, time.Time{}); err != nil {
+		// A change that seems to be missing may just be further on, which costs only its lookup. Waiting for the heads
+		// instead would let one missed change hold synced back until the end of the backlog.
+		if err := t.settleBatches(ctx, readTime.Add(-inFlightGrace)); err != nil {
 			return err
+		}
+		if behind = t.selectBehind(t.read, heads); behind != 0 && storeProgress != nil {
+			if err := storeProgress(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return t.settleBatches(ctx, time.Now().Add(-inFlightGrace))
 }
 
-// drain returns once synced has reached the heads.
-func (t *tail) drain(ctx context.Context, heads *replies[diskapi.Status]) error {
+// drain returns once synced has reached the heads. storeProgress is that of follow.
+func (t *tail) drain(ctx context.Context, heads *replies[diskapi.Status], storeProgress func(context.Context) error) error {
 	for current := heads; ; {
-		err := t.follow(ctx, current)
+		err := t.follow(ctx, current, storeProgress)
 		if err != nil || t.selectBehind(t.synced, heads) == 0 {
 			return err
 		}
@@ -160,7 +174,7 @@ func (t *tail) drain(ctx context.Context, heads *replies[diskapi.Status]) error 
 }
 
 func (t *tail) readBatch(ctx context.Context, disks layout.DiskMask) error {
-	results, err := t.readLogs(ctx, disks, t.read, pageSize)
+	results, err := t.readLogs(ctx, disks, t.read, logPageSize)
 	if err != nil {
 		return err
 	}
@@ -215,12 +229,27 @@ func (t *tail) settleBatches(ctx context.Context, deadline time.Time) error {
 	}
 	// The logs only select the keys. What to copy is decided by the current records, since a logged one may
 	// have been purged or removed by a catch-up since.
-	if err := t.newReader().lookUpKeys(ctx, keys, func(found *page) error { return t.repairPage(ctx, found) }); err != nil {
+	if err := t.repairKeys(ctx, keys); err != nil {
 		return err
 	}
 	t.synced = t.batches[settledCount-1].cursors
 	t.batches = slices.Delete(t.batches, 0, settledCount)
 	return nil
+}
+
+// repairKeys repairs several pages at once, because each takes two round trips to the slowest member.
+func (t *tail) repairKeys(ctx context.Context, keys keySet) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxConcurrentRepairs)
+	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(keys)), pageSize) {
+		tasks.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return t.newReader().lookUpSortedKeys(ctx, chunk, func(found *page) error { return t.repairPage(ctx, found) })
+		})
+	}
+	return tasks.Wait()
 }
 
 // repairPage writes each key's winner back to the members that lack it. A refusal is final, or else is due
