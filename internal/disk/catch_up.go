@@ -68,6 +68,10 @@ func (h *Host) SetBoot(ctx context.Context, id layout.DiskID, bootID uint64, boo
 		state.IsRestored, state.IsRetired = isRestored, state.IsRetired && !isRestored
 		for _, peer := range peers {
 			state.WasSuperseded = state.WasSuperseded || peer.State.KnownBoots[id.Index] > state.KnownBoots[id.Index]
+			// Unlike a sync cursor, such a head may name a boot that the disk has evicted. So it only prevents a deferred backlog.
+			if b.lacksSyncedEntry(peer.PeerHeads[id.Index]) {
+				state.PeerHeads = nil
+			}
 		}
 		state.KnownBoots[id.Index], b.hasChosenBoot = boot, true
 		state.Upgrade = max(state.Upgrade, diskapi.UpgradeBootChosen)
@@ -120,7 +124,7 @@ func (h *Host) markIncomplete(ctx context.Context, id layout.DiskID, bootID uint
 	var marked *Disk
 	err := h.mutateBeforeVoting(ctx, id, bootID, func(b *batch) error {
 		state := b.editState()
-		state.WasComplete, state.Floor, state.SyncCursors, marked = false, 0, nil, b.disk
+		state.WasComplete, state.Floor, state.SyncCursors, state.PeerHeads, marked = false, 0, nil, nil, b.disk
 		edit(state)
 		return nil
 	})

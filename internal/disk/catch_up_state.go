@@ -34,7 +34,7 @@ func (h *Host) registerHealing(mux *rpc.Mux) {
 
 func (v *view) getHealingStatus() *diskapi.Status {
 	status := &diskapi.Status{
-		State: v.getState(""), Head: v.getCursor(), CommitCutoff: v.state.CommitCutoff, SyncCursors: v.state.SyncCursors,
+		State: v.getState(""), Head: v.getCursor(), CommitCutoff: v.state.CommitCutoff, SyncCursors: v.state.SyncCursors, PeerHeads: v.state.PeerHeads,
 		ReservationCeiling: v.state.ReservationCeiling, OrphanMarkDigest: v.state.OrphanMarkDigest, ExpiredWriteID: v.state.ExpiredWriteID,
 		TombstoneCount: v.tombstones, MissingPayloadCount: v.missingPayloadCount, FloorTarget: v.state.FloorTarget,
 		Integrity: v.getIntegrity(), IsRolledBack: v.isRolledBack, IsCopy: v.isCopy() && v.state.WasComplete, MayLackPrepares: !v.hasRebuiltPrepares, HasLostState: v.state.HasLostState,
@@ -44,6 +44,9 @@ func (v *view) getHealingStatus() *diskapi.Status {
 	}
 	if status.SyncCursors == nil {
 		status.SyncCursors = make([]diskapi.Cursor, len(v.state.KnownBoots))
+	}
+	if status.PeerHeads == nil {
+		status.PeerHeads = make([]diskapi.Cursor, len(v.state.KnownBoots))
 	}
 	return status
 }
@@ -132,8 +135,10 @@ func (d *Disk) advanceByPart(request *diskapi.AdvanceRequest) (*diskapi.Status, 
 }
 
 func (b *batch) validateStep(step *diskapi.AdvanceRequest) error {
-	if size := len(b.state.KnownBoots); len(step.KnownBoots) != size || len(step.SyncCursors) != 0 && len(step.SyncCursors) != size {
-		return fmt.Errorf("%w: bootCount=%d, cursorCount=%d, setSize=%d", rpc.ErrBadRequest, len(step.KnownBoots), len(step.SyncCursors), size)
+	for _, cursors := range [][]diskapi.Cursor{step.SyncCursors, step.PeerHeads} {
+		if size := len(b.state.KnownBoots); len(step.KnownBoots) != size || len(cursors) != 0 && len(cursors) != size {
+			return fmt.Errorf("%w: bootCount=%d, cursorCount=%d, setSize=%d", rpc.ErrBadRequest, len(step.KnownBoots), len(cursors), size)
+		}
 	}
 	return b.checkBootID(step.BootID)
 }
@@ -154,9 +159,12 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 	if step.FloorTarget > b.state.FloorTarget {
 		b.editState().FloorTarget, b.highest = step.FloorTarget, max(b.highest, step.FloorTarget)
 	}
-	stored := b.getHealingStatus().SyncCursors
-	if cursors := b.advanceCursors(stored, step.SyncCursors); !slices.Equal(cursors, stored) {
+	stored := b.getHealingStatus()
+	if cursors := b.advanceCursors(stored.SyncCursors, step.SyncCursors); !slices.Equal(cursors, stored.SyncCursors) {
 		b.editState().SyncCursors = cursors
+	}
+	if heads := b.advanceCursors(stored.PeerHeads, step.PeerHeads); !slices.Equal(heads, stored.PeerHeads) {
+		b.editState().PeerHeads = heads
 	}
 	for _, mark := range step.OrphanMarks {
 		b.addOrphanMark(mark)

@@ -250,7 +250,7 @@ func (c ChildCopy) Finish(ctx context.Context, parent *diskapi.ExportStateReply)
 		own := b.editState()
 		inherited.Disk, inherited.BootID, inherited.PastBoots, inherited.CursorHolders = own.Disk, own.BootID, own.PastBoots, own.CursorHolders
 		inherited.OrphanMarkDigest, inherited.SyncCursors, inherited.Handoff = own.OrphanMarkDigest, nil, handoffState{IsCopied: true}
-		inherited.HasOnlyLoggedPayloads, inherited.ExportedBoots = own.HasOnlyLoggedPayloads, own.ExportedBoots
+		inherited.HasOnlyLoggedPayloads, inherited.ExportedBoots, inherited.PeerHeads = own.HasOnlyLoggedPayloads, own.ExportedBoots, nil
 		// A parent that has not voted since its start may be a restored directory, and the stamp must keep showing that.
 		if inherited.VotingBootID = own.BootID; parent.WasVoting {
 			inherited.DirectoryStamp = c.disk.readDirectoryStamp()

@@ -71,6 +71,8 @@ type Status struct {
 	// SyncCursors has, for each disk index, a cursor of that disk through which this one has every change
 	// or a higher version. An unknown cursor is zero.
 	SyncCursors []Cursor
+	// PeerHeads has, for each other disk index, a head that the disk stored while it voted, or zero. It may lack changes before them.
+	PeerHeads []Cursor
 	// PrepareSequence is the log entry of the last prepare in this start. Peers that store a cursor at or after it
 	// reveal a copy of the disk that lacks the prepare.
 	PrepareSequence uint64
@@ -205,7 +207,8 @@ type AdvanceRequest struct {
 	DroppedWrites []record.WriteID
 	// ExpiredWriteID refuses the writes at or below it, and forgets their orphan marks if the floor has reached its target.
 	ExpiredWriteID record.WriteID
-	SyncCursors    []Cursor
+	// SyncCursors and PeerHeads are empty, or have an element for each disk index.
+	SyncCursors, PeerHeads []Cursor
 }
 
 // OrphansRequest reads up to Limit uncommitted writes that have been idle for MinAgeMillis, in the order of their ids above After.
@@ -243,6 +246,8 @@ type HeartbeatReply struct {
 	Status Status
 	// SyncToken, if not zero, asks for a confirmation that the disk has every record written before this reply.
 	SyncToken uint64
+	// IsCaughtUp is set if the disk votes, and a coordinator has copied any backlog that its catch-up deferred.
+	IsCaughtUp bool
 	// IsHealthy is set if the disk votes, has the payloads of all committed writes, and is not about to be discarded.
 	// If it may lack a shard of an uncommitted write, Status.MayLackPrepares is set.
 	IsHealthy bool

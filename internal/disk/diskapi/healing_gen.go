@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AdvanceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -57,6 +57,14 @@ func (z *AdvanceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PeerHeads)))
+	for za0005 := range z.PeerHeads {
+		o, err = z.PeerHeads[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerHeads", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -68,8 +76,8 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -179,6 +187,24 @@ func (z *AdvanceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PeerHeads")
+		return
+	}
+	if cap(z.PeerHeads) >= int(zb0006) {
+		z.PeerHeads = (z.PeerHeads)[:zb0006]
+	} else {
+		z.PeerHeads = make([]Cursor, zb0006)
+	}
+	for za0005 := range z.PeerHeads {
+		bts, err = z.PeerHeads[za0005].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerHeads", za0005)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -196,6 +222,10 @@ func (z *AdvanceRequest) Msgsize() (s int) {
 	s += (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.ArrayHeaderSize
 	for za0004 := range z.SyncCursors {
 		s += z.SyncCursors[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.PeerHeads {
+		s += z.PeerHeads[za0005].Msgsize()
 	}
 	return
 }
@@ -339,14 +369,15 @@ func (z *DiskRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeartbeatReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Status.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Status")
 		return
 	}
 	o = msgp.AppendUint64(o, z.SyncToken)
+	o = msgp.AppendBool(o, z.IsCaughtUp)
 	o = msgp.AppendBool(o, z.IsHealthy)
 	o = msgp.AppendUint32(o, uint32(z.Absent))
 	o = msgp.AppendUint32(o, uint32(z.Overdue))
@@ -361,8 +392,8 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Status.UnmarshalMsg(bts)
@@ -373,6 +404,11 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.SyncToken, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "SyncToken")
+		return
+	}
+	z.IsCaughtUp, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCaughtUp")
 		return
 	}
 	z.IsHealthy, bts, err = msgp.ReadBoolBytes(bts)
@@ -404,7 +440,7 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeartbeatReply) Msgsize() (s int) {
-	s = 1 + z.Status.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + z.Status.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -1062,8 +1098,8 @@ func (z *ReopenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -1081,6 +1117,14 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.SyncCursors[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "SyncCursors", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PeerHeads)))
+	for za0002 := range z.PeerHeads {
+		o, err = z.PeerHeads[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerHeads", za0002)
 			return
 		}
 	}
@@ -1121,8 +1165,8 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 27 {
-		err = msgp.ArrayError{Wanted: 27, Got: zb0001}
+	if zb0001 != 28 {
+		err = msgp.ArrayError{Wanted: 28, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -1160,6 +1204,24 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.SyncCursors[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SyncCursors", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PeerHeads")
+		return
+	}
+	if cap(z.PeerHeads) >= int(zb0003) {
+		z.PeerHeads = (z.PeerHeads)[:zb0003]
+	} else {
+		z.PeerHeads = make([]Cursor, zb0003)
+	}
+	for za0002 := range z.PeerHeads {
+		bts, err = z.PeerHeads[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerHeads", za0002)
 			return
 		}
 	}
@@ -1204,13 +1266,13 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Integrity")
 			return
 		}
-		z.Integrity = Integrity(zb0003)
+		z.Integrity = Integrity(zb0004)
 	}
 	z.IsRolledBack, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -1238,13 +1300,13 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0004 uint8
-		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0005 uint8
+		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Upgrade")
 			return
 		}
-		z.Upgrade = UpgradeStep(zb0004)
+		z.Upgrade = UpgradeStep(zb0005)
 	}
 	z.JoinedRecovery, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -1268,7 +1330,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.IsDiverged, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "IsForgotten")
+		err = msgp.WrapError(err, "IsDiverged")
 		return
 	}
 	z.RefusesDeletes, bts, err = msgp.ReadBoolBytes(bts)
@@ -1290,6 +1352,10 @@ func (z *Status) Msgsize() (s int) {
 	s = 3 + z.State.Msgsize() + z.Head.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.SyncCursors {
 		s += z.SyncCursors[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.PeerHeads {
+		s += z.PeerHeads[za0002].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.FaultCause)
 	return

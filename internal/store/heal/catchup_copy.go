@@ -57,8 +57,8 @@ func (c *catchUp) copyAllRecords(ctx context.Context) error {
 	return err
 }
 
-// copyChanges applies what the sources have logged since the disk's sync cursors.
-func (c *catchUp) copyChanges(ctx context.Context) error {
+// copyChanges applies what the sources have logged after c.cursors. Each of essential must accept its cursor.
+func (c *catchUp) copyChanges(ctx context.Context, essential layout.DiskMask) error {
 	if !c.own.State.WasComplete {
 		return errNeedsFullScan
 	}
@@ -73,7 +73,11 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 		}
 	}
 	usable, recent := finished|pending, map[record.Key]record.Version{}
-	for pending != 0 && usable.Count() >= c.getRequiredSourceCount() {
+	hasEnoughLogs := func() bool { return usable.Count() >= c.getRequiredSourceCount() && essential&^usable == 0 }
+	for roundCount := 0; pending != 0 && hasEnoughLogs(); roundCount++ {
+		if roundCount == maxRoundsBeforeDeferral {
+			c.deferBacklog(pending)
+		}
 		results, err := c.client.readChanges(ctx, pending, max(c.getRequiredSourceCount()-finished.Count(), 0), c.cursors, pageSize,
 			func(index layout.DiskIndex, result *diskapi.ChangesResult) error {
 				if err := result.Failure.Err(); err != nil {
@@ -84,7 +88,7 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 				}
 				return c.checkSource(index, &result.State, result.Next.BootID)
 			})
-		if usable.Count() < c.getRequiredSourceCount() {
+		if !hasEnoughLogs() {
 			break
 		} else if err != nil {
 			return err
@@ -114,7 +118,7 @@ func (c *catchUp) copyChanges(ctx context.Context) error {
 			}
 		}
 	}
-	if _, hasAuthority := c.findAuthority(finished); finished.Count() < c.getRequiredSourceCount() || !hasAuthority || !c.hasEnoughIntact(finished|c.retired) {
+	if _, hasAuthority := c.findAuthority(finished); !hasEnoughLogs() || finished.Count() < c.getRequiredSourceCount() || !hasAuthority || !c.hasEnoughIntact(finished|c.retired) {
 		return errNeedsFullScan
 	}
 	c.sources = finished

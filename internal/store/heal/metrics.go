@@ -20,7 +20,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		catchUps: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "shardwalk_heal_catch_ups_total", Help: "Finished catch-ups, by method: changes or scan.",
+			Name: "shardwalk_heal_catch_ups_total", Help: "Finished catch-ups, by method: changes, deferred or scan.",
 		}, []string{"method"}),
 		fullSyncs:       newCounter("full_syncs_total", "Comparisons of all records of a set by this node as its coordinator."),
 		repairedRecords: newCounter("repaired_records_total", "Records that this node sent to a disk that lacked them."),

@@ -25,15 +25,19 @@ type FaultedDisk struct {
 	KeepsRecords bool `json:"keeps_records"`
 }
 
-// checkVotingQuorum fails unless Q disks of set vote, so that a blank disk can catch up. They need not be healthy:
+// checkVotingQuorum fails unless Q disks of set vote and have no deferred backlog, so that a blank disk can catch up. They need not be healthy:
 // a rebuild of theirs may await a shard that only the salvage of the faulted disk can supply.
 func (s *Service) checkVotingQuorum(ctx context.Context, set layout.SetIndex) error {
 	client := s.newSetClient(set)
-	_, current, err := client.surveyDisks(ctx, client.layout.AllDisks())
-	if err == nil && current.members.Count() < client.layout.Quorum() {
-		return fmt.Errorf("%d disks of set %d vote, expected at least %d", current.members.Count(), set, client.layout.Quorum())
+	heartbeats, current, err := client.surveyDisks(ctx, client.layout.AllDisks())
+	if err != nil {
+		return err
 	}
-	return err
+	caughtUp := current.members & heartbeats.selectDisks(func(reply *diskapi.HeartbeatReply) bool { return reply.IsCaughtUp })
+	if caughtUp.Count() < client.layout.Quorum() {
+		return fmt.Errorf("%d disks of set %d vote without a deferred backlog, expected at least %d", caughtUp.Count(), set, client.layout.Quorum())
+	}
+	return nil
 }
 
 // withInspectMethod returns a client whose inspectDisks calls method.
