@@ -8,6 +8,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/s3api/admission"
+	"shardwalk/internal/store/heal"
 	"shardwalk/internal/system/timing"
 )
 
@@ -17,11 +18,11 @@ const polledNodeCount, maxPolledGroups = 3, 4
 var loadMethod = rpc.Method[rpc.JSONMessage[struct{}], rpc.JSONMessage[admission.Load]]{ID: 110, Timeout: time.Second, IsUrgent: true}
 
 // registerLoad answers the polls of runLimiter.
-func registerLoad(mux *rpc.Mux, limiter *admission.Limiter) {
+func registerLoad(mux *rpc.Mux, limiter *admission.Limiter, healing *heal.Service) {
 	var meter coreWaitMeter
 	loadMethod.Handle(mux, func(context.Context, *rpc.JSONMessage[struct{}]) (*rpc.JSONMessage[admission.Load], error) {
 		load := limiter.GetLoad()
-		load.CoreWait = meter.getMeanWait(admission.LimitInterval)
+		load.CoreWait, load.IsHealingBehind = meter.getMeanWait(admission.LimitInterval), healing.IsBehind()
 		return &rpc.JSONMessage[admission.Load]{Value: load}, nil
 	})
 }

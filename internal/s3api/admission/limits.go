@@ -33,6 +33,11 @@ const (
 	limitGain, minLimitFactor, maxLimitFactor = 0.2, 0.7, 1.1
 	// minNodeLimit is the lowest limit. On 48 nodes it admits 3,000 writes a second up to a latency of 380 ms.
 	minNodeLimit = 24
+	// While healing is behind, the lowest limit falls to minHealingLimit within about 2 s. It returns to minNodeLimit within 2 minutes.
+	minHealingLimit                          = 3
+	lowestLimitDecrease, lowestLimitIncrease = 0.9, 1.002
+	// healingReportLifetime bridges the polls that reach no node of the affected set, or are answered late.
+	healingReportLifetime = 2 * time.Second
 	// If no poll is answered for maxUnansweredTime, the peers count as overloaded, and as being as busy as this gateway.
 	maxUnansweredTime = time.Second
 	// A low delay says nothing about a limit that is not reached, so such a limit returns to initialLimit.
@@ -56,6 +61,8 @@ type Limiter struct {
 	listingLimit  float64
 	requestLimits [loadModeCount]float64
 	mode          loadMode
+	// lowestLimit is minNodeLimit, or less while healing has recently been behind.
+	lowestLimit float64
 	// requestCount is the demand of others in the last interval.
 	requestCount int
 	cluster      clusterLoad
@@ -71,11 +78,12 @@ func NewLimiter(metrics *Metrics, listings *Pool, others ...*Pool) *Limiter {
 	return &Limiter{
 		metrics: metrics, listings: listings, others: others, listingLimit: float64(listings.SlotCount),
 		requestLimits: [...]float64{initialLimit, initialLimit},
+		lowestLimit:   minNodeLimit,
 		cluster:       clusterLoad{baselines: map[layout.NodeIndex]roundTripBaseline{}},
 	}
 }
 
-// GetLoad returns the node's own load, without its CoreWait.
+// GetLoad returns the node's own load, without its CoreWait and IsHealingBehind.
 func (l *Limiter) GetLoad() Load {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -154,6 +162,13 @@ func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, nodeCount int) {
 	for _, pool := range l.others {
 		pool.setShared(l.mode == sharedMode)
 	}
+	// Writes wait for a quorum, and the limit follows the median delay. Only healing waits for every disk, so only its lag
+	// shows that a minority of the nodes is saturated, or that its round trips are too long for the rate of writes (I27).
+	if time.Since(l.cluster.healingBehindTime) < healingReportLifetime {
+		targetDelay, l.lowestLimit = sharedTargetDelay, max(l.lowestLimit*lowestLimitDecrease, minHealingLimit)
+	} else {
+		l.lowestLimit = min(l.lowestLimit*lowestLimitIncrease, minNodeLimit)
+	}
 	limit := l.requestLimits[l.mode]
 	// The limit first moves halfway to that of the peers. Otherwise the limits would drift apart, and a slow
 	// gateway, which measures a high delay to every peer, would hold up each client that uses the nodes in turn.
@@ -164,8 +179,8 @@ func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, nodeCount int) {
 	ownCount := float64(max(l.requestCount, 1))
 	limit = min(limit, max(2*ownCount, initialLimit))
 	// The lowest limits of all nodes are divided by demand, so that a single busy gateway may use all of them.
-	clusterShare := float64(minNodeLimit*nodeCount) * ownCount / (ownCount + peers.meanRequestCount*float64(nodeCount-1))
-	l.requestLimits[l.mode] = l.applyLimit(max(limit, min(clusterShare, 2*ownCount), minNodeLimit), l.others...)
+	clusterShare := l.lowestLimit * float64(nodeCount) * ownCount / (ownCount + peers.meanRequestCount*float64(nodeCount-1))
+	l.requestLimits[l.mode] = l.applyLimit(max(limit, min(clusterShare, 2*ownCount), l.lowestLimit), l.others...)
 }
 
 func (l *Limiter) adjustListingLimitLocked(peers loadSummary, listingDemand demand) {

@@ -27,6 +27,8 @@ type Load struct {
 	RequestLimits [loadModeCount]float64
 	// ListingKeyIDs and OtherKeyIDs have some of the access keys of its recent listings and other requests: at least two, if there are several.
 	ListingKeyIDs, OtherKeyIDs []string
+	// IsHealingBehind is set if the coordinator of one of its disks does not keep up with the writes.
+	IsHealingBehind bool
 }
 
 // LoadReport is the answer of a storage node to a poll.
@@ -42,6 +44,8 @@ type clusterLoad struct {
 	samples                []loadSample
 	baselines              map[layout.NodeIndex]roundTripBaseline
 	listingKeys, otherKeys activeKeys
+	// healingBehindTime is the arrival of the last report with IsHealingBehind.
+	healingBehindTime time.Time
 }
 
 type loadSample struct {
@@ -76,7 +80,9 @@ func (c *clusterLoad) addReport(report LoadReport) {
 	// CoreWait covers a node that polls itself, and a baseline that was measured only under load.
 	queueDelay := max(report.RoundTrip-min(baseline.current, baseline.previous), coreWaitsPerCall*report.CoreWait)
 	c.samples = append(c.samples, loadSample{report, now, queueDelay})
-	c.addKeys(report.Load, now)
+	if c.addKeys(report.Load, now); report.IsHealingBehind {
+		c.healingBehindTime = now
+	}
 }
 
 func (c *clusterLoad) addKeys(load Load, now time.Time) {
