@@ -60,3 +60,30 @@ func TestLimitFallsWhileAllPollsTimeOut(t *testing.T) {
 		}
 	})
 }
+
+// The gateway has no disks, so only a peer's report shows the lag. The median delay is within the target of an import.
+func TestLimitFallsWhileHealingIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 400
+		limiter, pool := newTestLimiter()
+		runIntervals := func(intervalCount int, delay time.Duration, isHealingBehind bool) {
+			for range intervalCount {
+				time.Sleep(LimitInterval)
+				pool.demand.addRequest("writer", time.Now(), writeCount, writeCount)
+				for index := range 3 {
+					limiter.AddReport(LoadReport{Load: Load{CoreWait: delay / coreWaitsPerCall, RequestCount: writeCount, IsHealingBehind: isHealingBehind && index == 0}})
+				}
+				limiter.AdjustLimits(modelNodeCount)
+			}
+		}
+		if runIntervals(100, 0, true); pool.limit < writeCount {
+			t.Errorf("expected no waiting writes on idle nodes, actual limit %d", pool.limit)
+		}
+		if runIntervals(100, exclusiveTargetDelay/2, true); pool.limit != minHealingLimit {
+			t.Errorf("expected the limit %d while healing is behind, actual %d", minHealingLimit, pool.limit)
+		}
+		if runIntervals(1200, 2*exclusiveTargetDelay, false); pool.limit != minNodeLimit {
+			t.Errorf("expected the lowest limit %d after healing has caught up, actual %d", minNodeLimit, pool.limit)
+		}
+	})
+}

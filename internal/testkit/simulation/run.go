@@ -74,6 +74,7 @@ func runSchedule(t *testing.T, s scenario) (counts map[string]int) {
 		w.checkTolerance(faults)
 		faults.checkDamageReports()
 		counts["pages-from-proxies"] = int(w.cluster.proxiedPageCount.Load())
+		counts["deferred-backlogs"] = w.cluster.trace.countLines("method=deferred")
 		counts["messages"] = w.cluster.network.CountMessages()
 	})
 	counts[s.getCodeName()]++

@@ -81,6 +81,18 @@ func (t *trace) findLine(substring string) string {
 	return ""
 }
 
+// countLines returns the number of events and log lines that contain substring.
+func (t *trace) countLines(substring string) (count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, entry := range t.entries {
+		if strings.Contains(entry.text, substring) {
+			count++
+		}
+	}
+	return count
+}
+
 // getLastTime returns the time of the last entry.
 func (t *trace) getLastTime() time.Duration {
 	t.mutex.Lock()
