@@ -29,12 +29,8 @@ func (c *catchUp) newReader() *pageReader {
 	return reader
 }
 
-// copyAllRecords compares every key with the sources.
+// copyAllRecords compares every key from c.progress.nextKey with the sources.
 func (c *catchUp) copyAllRecords(ctx context.Context) error {
-	var initialHighest uint64
-	for index := range c.sources.All() {
-		initialHighest = max(initialHighest, c.registered.byDisk[index].State.Highest)
-	}
 	reader := c.newReader()
 	if c.own.State.WasComplete {
 		// After a restart of the whole set, each disk would otherwise be scanned by all others while it computes its digests.
@@ -43,17 +39,17 @@ func (c *catchUp) copyAllRecords(ctx context.Context) error {
 		}
 		reader.reference = newMask(c.id.Index)
 	}
-	err := reader.scanFrom(ctx, "", func(scanned *page) error {
+	err := reader.scanFrom(ctx, c.progress.nextKey, func(scanned *page) error {
+		if err := c.copyPage(ctx, scanned); err != nil {
+			return err
+		}
 		// A page that clients have written since the registration is free, so that the scan overtakes any writer.
-		if err := c.copyPage(ctx, scanned); err != nil || scanned.end == keyspaceEnd || !scanned.hasRecordUpTo(initialHighest) {
+		if err := c.recordScannedPage(scanned.end); err != nil || scanned.end == keyspaceEnd || !scanned.hasRecordUpTo(c.progress.initialHighest) {
 			return err
 		}
 		return c.yieldToClients(ctx)
 	})
-	c.cursors = append(c.cursors[:0], c.own.SyncCursors...)
-	for index := range c.sources.All() {
-		c.cursors[index] = c.registered.byDisk[index].Head
-	}
+	c.cursors = c.getScannedCursors()
 	return err
 }
 
@@ -143,7 +139,8 @@ func (c *catchUp) findUndecidedKeys(ctx context.Context) (keySet, error) {
 		})
 	}
 	reader := &pageReader{client: c.client, disks: newMask(c.id.Index), required: 1, check: c.checkSource}
-	if c.floor == ownFloor {
+	// An intact disk with that cutoff has missed only the end of the purge, which has copied each of its records to all disks.
+	if c.floor == ownFloor || c.isOwnDiskIntact() && c.own.CommitCutoff >= c.floor {
 		return undecided, reader.lookUpKeys(ctx, abortedKeys, collect)
 	}
 	return undecided, reader.scanFrom(ctx, "", func(own *page) error {

@@ -23,11 +23,7 @@ const maxRoundsBeforeDeferral = 2
 
 // canDeferBacklog reports whether the disk may start at its PeerHeads instead of its SyncCursors.
 func (c *catchUp) canDeferBacklog() bool {
-	if c.recovery != nil || !c.own.State.WasComplete {
-		return false
-	}
-	own := c.registered.byDisk[c.id.Index]
-	if own.Integrity != diskapi.IntegrityIntact || isRolledBack(own) || own.HasLostState || own.WasSuperseded || own.State.Floor != c.floor {
+	if !c.isOwnDiskIntact() || c.own.State.Floor != c.floor {
 		return false
 	}
 	voters := c.registered.selectDisks(isVoting)
@@ -38,7 +34,7 @@ func (c *catchUp) canDeferBacklog() bool {
 	for voter := range voters.All() {
 		isAhead := false
 		for index := range c.client.layout.AllDisks().Without(voter).Without(c.id.Index).All() {
-			isAhead = isAhead || c.registered.byDisk[voter].SyncCursors[index].Sequence > own.SyncCursors[index].Sequence
+			isAhead = isAhead || c.registered.byDisk[voter].SyncCursors[index].Sequence > c.own.SyncCursors[index].Sequence
 		}
 		if !isAhead {
 			return true
@@ -60,7 +56,7 @@ func (c *catchUp) deferBacklog(sources layout.DiskMask) {
 }
 
 // copyRecords copies the changes after the sync cursors or, failing that, those after the PeerHeads, or else all records.
-func (c *catchUp) copyRecords(ctx context.Context) error {
+func (c *catchUp) copyRecords(ctx context.Context, boot uint32) error {
 	registeredSources := c.sources
 	err := c.copyChanges(ctx, 0)
 	if errors.Is(err, errNeedsFullScan) && c.canDeferBacklog() {
@@ -70,6 +66,7 @@ func (c *catchUp) copyRecords(ctx context.Context) error {
 	}
 	if errors.Is(err, errNeedsFullScan) {
 		c.sources, c.isFullScan, c.hasDeferredBacklog = registeredSources, true, false
+		c.resumeScan(boot)
 		return c.copyAllRecords(ctx)
 	}
 	if c.hasDeferredBacklog {

@@ -31,7 +31,7 @@ var _ = registerMutations([]mutation{
 		{"store/heal/catchup_deferral.go", "c.cursors = c.own.SyncCursors", ""},
 	}},
 	{"a known older copy defers its backlog", "TestOlderCopyDefersNothing", []sourceEdit{
-		{"store/heal/catchup_deferral.go", "isRolledBack(own) ||", ""},
+		{"store/heal/catchup.go", "!isRolledBack(own) &&", ""},
 	}},
 	{"a checkpoint lowers a cursor", "TestCheckpointLowersNoCursor", []sourceEdit{
 		{"disk/catch_up_state.go", "cursor.Sequence < stored[index].Sequence", "false"},
