@@ -20,14 +20,14 @@ const (
 )
 
 // runSetTasks expires uploads and repairs the copies of bucket records until ctx ends, for each set in which this
-// node has the first disk on a reachable node. It is harmless if two nodes work on the same set.
+// node has the first disk on a node with a quorum. It is harmless if two nodes work on the same set.
 func (c *Core) runSetTasks(ctx context.Context) {
 	for delay := firstSetTaskDelay; ; delay = setTaskInterval {
 		if !timing.Sleep(ctx, delay) {
 			return
 		}
 		for _, disk := range c.Client.Layout.GetDisks(c.node) {
-			if !c.isFirstReachable(disk) {
+			if !c.Heal.IsFirstWithQuorum(ctx, disk) {
 				continue
 			}
 			if err := c.Objects.ExpireUploads(ctx, disk.Set); err != nil && ctx.Err() == nil {
@@ -61,7 +61,7 @@ func (c *Core) followSetChanges(ctx context.Context) {
 
 func (c *Core) repairBucketCopies(ctx context.Context) (failures error) {
 	for _, disk := range c.Client.Layout.GetDisks(c.node) {
-		if !c.isFirstReachable(disk) {
+		if !c.Heal.IsFirstWithQuorum(ctx, disk) {
 			continue
 		}
 		if err := c.Buckets.RepairCopies(ctx, disk.Set); err != nil {
@@ -71,22 +71,13 @@ func (c *Core) repairBucketCopies(ctx context.Context) (failures error) {
 	return failures
 }
 
-// listAssignedSets returns the sets in which this node has the first disk on a reachable node.
+// listAssignedSets returns the sets in which this node has the first disk on a node with a quorum.
 func (c *Core) listAssignedSets() (sets []layout.SetIndex) {
 	placement := c.Client.Layout.GetPlacement()
 	for _, disk := range placement.GetDisks(c.node) {
-		if placement.IsServing(disk.Set) && c.isFirstReachable(disk) {
+		if placement.IsServing(disk.Set) && c.Heal.IsFirstWithQuorum(c.lifetime, disk) {
 			sets = append(sets, disk.Set)
 		}
 	}
 	return sets
-}
-
-func (c *Core) isFirstReachable(disk layout.DiskID) bool {
-	for index := range disk.Index {
-		if !c.Client.Transport.IsSuspect(c.Client.Layout.GetNode(layout.DiskID{Set: disk.Set, Index: index})) {
-			return false
-		}
-	}
-	return true
 }

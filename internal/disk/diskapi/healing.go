@@ -251,6 +251,8 @@ type HeartbeatReply struct {
 	// IsHealthy is set if the disk votes, has the payloads of all committed writes, and is not about to be discarded.
 	// If it may lack a shard of an uncommitted write, Status.MayLackPrepares is set.
 	IsHealthy bool
+	// ReachesQuorum is set if the disk's node suspects the nodes of at most P disks of the set.
+	ReachesQuorum bool
 	// Absent are the disks that neither a coordinator nor this node reaches. Overdue ones have been so for the time to retire them.
 	Absent, Overdue layout.DiskMask
 }

@@ -369,8 +369,8 @@ func (z *DiskRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeartbeatReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Status.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Status")
@@ -379,6 +379,7 @@ func (z *HeartbeatReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.SyncToken)
 	o = msgp.AppendBool(o, z.IsCaughtUp)
 	o = msgp.AppendBool(o, z.IsHealthy)
+	o = msgp.AppendBool(o, z.ReachesQuorum)
 	o = msgp.AppendUint32(o, uint32(z.Absent))
 	o = msgp.AppendUint32(o, uint32(z.Overdue))
 	return
@@ -392,8 +393,8 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Status.UnmarshalMsg(bts)
@@ -414,6 +415,11 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.IsHealthy, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsHealthy")
+		return
+	}
+	z.ReachesQuorum, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReachesQuorum")
 		return
 	}
 	{
@@ -440,7 +446,7 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeartbeatReply) Msgsize() (s int) {
-	s = 1 + z.Status.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + z.Status.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
