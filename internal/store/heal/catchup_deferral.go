@@ -18,8 +18,12 @@ import (
 // The disk keeps its sync cursors. It therefore stays in PhaseHealing, and no purge, clean-up or retirement ends, until a
 // coordinator has synced it from there.
 
-// maxRoundsBeforeDeferral bounds the reads of a backlog that the disk may defer.
-const maxRoundsBeforeDeferral = 2
+const (
+	// maxRoundsBeforeDeferral bounds the reads of a backlog that the disk may defer.
+	maxRoundsBeforeDeferral = 2
+	// minBacklogEntries is how far a log must be ahead of a sync cursor before its head is worth a write. A quiet set stores none.
+	minBacklogEntries = 32
+)
 
 // canDeferBacklog reports whether the disk may start at its PeerHeads instead of its SyncCursors.
 func (c *catchUp) canDeferBacklog() bool {
@@ -79,7 +83,7 @@ func isOlderCopy(status *diskapi.Status) bool {
 	return status.Integrity == diskapi.IntegrityRestored || isRolledBack(status)
 }
 
-// sendPeerHeads has each voting disk store the heads of the last heartbeats, unless it has nearly the same. It needs no session,
+// sendPeerHeads has each voting disk store the heads of the last heartbeats, if it has a backlog and older heads. It needs no session,
 // and waits for no disk. results receives the index of each disk whose call has ended.
 func (c *coordinator) sendPeerHeads(results chan<- layout.DiskIndex) {
 	statuses := &c.latest.statuses
@@ -92,7 +96,8 @@ func (c *coordinator) sendPeerHeads(results chan<- layout.DiskIndex) {
 		status, isOutdated := statuses.byDisk[index], false
 		for peer := range statuses.disks.Without(index).All() {
 			head, stored := heads[peer], status.PeerHeads[peer]
-			isOutdated = isOutdated || head != diskapi.Cursor{} && (head.BootID != stored.BootID || head.Sequence > stored.Sequence+maxStateEntries)
+			hasBacklog := head.Sequence > status.SyncCursors[peer].Sequence+minBacklogEntries
+			isOutdated = isOutdated || hasBacklog && (head.BootID != stored.BootID || head.Sequence > stored.Sequence+maxStateEntries)
 		}
 		if !isOutdated || status.RefusesDeletes {
 			continue

@@ -45,7 +45,7 @@ func TestSetThatRestartsBehindItsCoordinatorVotesWithoutAScan(t *testing.T) {
 			runCluster(t, options, func(c *testCluster) {
 				c.stallCoordinator()
 				c.storePages(pageCount)
-				c.writeValues("last", maxStateEntries+1)
+				c.writeValues("last", minBacklogEntries)
 				time.Sleep(2 * time.Second)
 				c.filterRequests(rpctest.Drop, []rpc.MethodID{diskapi.Scan.ID, diskapi.WriteBack.ID})
 				c.restartAllNodes()
@@ -60,7 +60,7 @@ func TestSetThatRestartsBehindItsCoordinatorVotesWithoutAScan(t *testing.T) {
 				}
 				c.Network.SetFilter(nil)
 				c.waitUntilReady()
-				c.expectEqualDisks(pageCount*pageSize + maxStateEntries + 1)
+				c.expectEqualDisks(pageCount*pageSize + minBacklogEntries)
 				c.check(c.services[0].checkVotingQuorum(c.t.Context(), 0))
 			})
 		})
@@ -74,7 +74,7 @@ func TestDiskDefersNothingThatItsServingSetHasSynced(t *testing.T) {
 	runCluster(t, testOptions{}, func(c *testCluster) {
 		c.stallCoordinator()
 		c.storePages(4)
-		c.writeValues("last", maxStateEntries+1)
+		c.writeValues("last", minBacklogEntries)
 		time.Sleep(2 * time.Second)
 		c.stopNode(3)
 		c.Network.SetFilter(nil)

@@ -269,11 +269,7 @@ func (r *damageRun) damageFile(index layout.NodeIndex, file fileKind, damage dam
 		if !slices.ContainsFunc(fileKinds, func(known fileKind) bool { return known.matchesPath(listed) }) {
 			r.t.Fatalf("fileKinds lacks the kind of %s", listed)
 		}
-		if !file.matchesPath(listed) || damagedPath != "" && file.isOldest {
-			continue
-		}
-		// The entries of a coordinator may have started a further segment of the journal.
-		if content, _ := r.drives[index].FS.(*vfs.MemFS).UnsafeGetFileDataBuffer(listed); file.name != "journal" || bytes.Contains(content, []byte(lastValue)) {
+		if file.matchesPath(listed) && (damagedPath == "" || !file.isOldest) {
 			damagedPath = listed
 		}
 	}

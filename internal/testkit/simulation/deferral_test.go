@@ -109,7 +109,7 @@ func (s *script) writeBacklog(pageCount int) {
 		}
 		s.storeOnDisks(s.newValueRecord(), keys, 0, 1, 2, 3)
 	}
-	for range 10 {
+	for range 40 {
 		s.storeOnDisks(s.newValueRecord(), []record.Key{newUnlistedKey("filler")}, 0, 1, 2, 3)
 	}
 	time.Sleep(2 * time.Second)
