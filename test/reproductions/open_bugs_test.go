@@ -32,8 +32,6 @@ var openBugIDs = []string{
 	"field-3",
 	"field-5",
 	"field-6",
-	"limits-1",
-	"limits-2",
 	"limits-3",
 	"limits-4",
 	"markers-1",
@@ -95,5 +93,4 @@ var openBugIDs = []string{
 	"versions-6",
 	"versions-7",
 	"versions-8",
-	"versions-9",
 }

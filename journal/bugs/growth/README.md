@@ -40,3 +40,7 @@
 | [placement-1](placement-1.md) | a handoff's verification chases ascending keys |
 | [plans-1](plans-1.md) | a plan during a handoff measured no data |
 | [rack-checks](rack-checks.md) | checks, plans and flags overstated the safety of racks |
+| [limits-1](limits-1.md) | a set that restarted behind its coordinator had no quorum for minutes |
+| [slow-retirement](slow-retirement.md) | a retirement that took longer than a heartbeat never ended |
+| [catch-up-scan-restart](catch-up-scan-restart.md) | a catch-up that lost its sources scanned from the first key again (part of K31) |
+| [versions-9](versions-9.md) | a partial partition stopped a set's lifecycle scans |

@@ -12,3 +12,4 @@
 | [overload-listings](overload-listings.md) | Listings beside an overload of writes: relays, markers, barrier timeouts and the length of queues. |
 | [saturated-nodes](saturated-nodes.md) | Why a move did not end, walks beside another key, and the limit that one busy feed server sets. |
 | [repeat-budget](repeat-budget.md) | A budget for repeats that a failed peer does not use up. |
+| [coordinator-lag](coordinator-lag.md) | Keep the coordinator up with the logs, and let its lag slow admission. |

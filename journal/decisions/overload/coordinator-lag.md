@@ -26,7 +26,7 @@ The prototype's signal was the time since the last checkpoint. After B, a coordi
 | build | `MAY LOSE` in the last 130 s | purges during the load | most tombstones on a disk | largest node |
 | --- | --- | --- | --- | --- |
 | 0.4.0, by an independent model | median -1 | none in the last 100 s | growing | over its limit in 2 of 3 long runs |
-| B alone | -1 to 3; median 0 | 10 | 32,000, growing | 417 MiB |
+| B alone | -1 to 3; median 0.5 | 10 | 32,000, growing | 417 MiB |
 | B and C | 1 to 4; median 4 | 18 | 9,300, flat | 409 MiB |
 
 So B alone **fails**: the saturated nodes stay saturated.
@@ -37,8 +37,6 @@ So B alone **fails**: the saturated nodes stay saturated.
 | --- | --- | --- | --- | --- |
 | 0.4.0 | 0 | 1, after an overrun | 3 to 4 | 418 MiB |
 | B and C | 3 | 0 | 3 to 4; each such disk was rebuilding shards that it had missed | 459 MiB |
-
-CHURN_RESULT
 
 ## What remains
 
