@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -108,6 +107,9 @@ type Handler struct {
 	statusVerifier *sigv4.Verifier
 }
 
+// requesterKey is the context key of the id of the admin key that has signed a request.
+type requesterKey struct{}
+
 // operation returns a value to send as JSON.
 type operation func(ctx context.Context, query url.Values) (any, error)
 
@@ -138,35 +140,24 @@ func NewHandler(options Options) *Handler {
 	h.addMoveRoutes()
 	h.addRoute("POST "+createPath, h.createCluster)
 	h.addRoute("POST "+faultPath, h.injectFault, "disk", "slowdown", "clock-offset", "partition")
-	h.routes.HandleFunc("GET "+PagePath, h.servePage)
-	h.routes.Handle("GET "+profilePath, http.StripPrefix("/-", http.HandlerFunc(pprof.Index)))
-	h.routes.HandleFunc("GET "+profilePath+"profile", pprof.Profile)
-	h.routes.HandleFunc("GET "+profilePath+"trace", pprof.Trace)
+	h.addHandler("POST "+pageLinkPath, h.servePageLink, "lifetime")
+	h.addHandler("GET "+PagePath, h.servePage)
+	h.addHandler("GET "+profilePath, http.StripPrefix("/-", http.HandlerFunc(pprof.Index)).ServeHTTP, "seconds", "debug", "gc")
+	h.addHandler("GET "+profilePath+"profile", pprof.Profile, "seconds")
+	h.addHandler("GET "+profilePath+"trace", pprof.Trace, "seconds")
 	return h
 }
 
-// addRoute refuses any parameter but parameterNames and those of a presigned URL: a misspelled one must not
-// widen an operation, for example from one disk to all.
+// addRoute is addHandler for an operation.
 func (h *Handler) addRoute(pattern string, run operation, parameterNames ...string) {
-	h.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		query, err := sigv4.ParseQuery(request.URL.RawQuery)
-		if err != nil {
-			writeError(writer, err)
-			return
-		}
-		for name := range query {
-			if !slices.Contains(parameterNames, name) && !strings.HasPrefix(name, "X-Amz-") {
-				writeError(writer, fmt.Errorf("%w: unknown parameter %q, expected one of %q", errInvalid, name, parameterNames))
-				return
-			}
-		}
-		result, err := run(request.Context(), query)
+	h.addHandler(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		result, err := run(request.Context(), request.Form)
 		if err != nil {
 			writeError(writer, err)
 			return
 		}
 		writeJSON(writer, result)
-	})
+	}, parameterNames...)
 }
 
 // ServeHTTP implements http.Handler.
@@ -216,11 +207,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if strings.HasPrefix(request.URL.Path, keysPath) {
 		request = request.WithContext(quorum.WithAuthorization(request.Context(), identity.NewCommitCheck()))
 	}
-	if request.Method == http.MethodPost && request.URL.Path == pageLinkPath {
-		h.servePageLink(writer, request, identity.AccessKeyID)
-		return
-	}
-	h.routes.ServeHTTP(writer, request)
+	h.routes.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), requesterKey{}, identity.AccessKeyID)))
 }
 
 func writeCheckResult(writer http.ResponseWriter, successText string, err error) {

@@ -36,7 +36,7 @@ type DiskResult struct {
 func (h *Handler) addKey(ctx context.Context, query url.Values) (any, error) {
 	key, err := h.options.Keys.AddKey(ctx, accesskey.Grant{
 		Description: query.Get("description"), IsAdmin: query.Get("admin") == "true",
-		ReadOnlyScopes: query["read-only"], ReadWriteScopes: query["read-write"], DeniesDelete: query.Has("no-delete") && query.Get("no-delete") != "false",
+		ReadOnlyScopes: query["read-only"], ReadWriteScopes: query["read-write"], DeniesDelete: query.Get("no-delete") == "true",
 		ManagesVersions: query.Get("manage-versions") == "true",
 	})
 	if err == nil {

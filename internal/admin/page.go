@@ -80,8 +80,8 @@ func (h *Handler) servePage(writer http.ResponseWriter, request *http.Request) {
 
 // servePageLink answers the query of a presigned URL for the page. It is signed with the requester's own key,
 // so rotating or revoking that key ends the link.
-func (h *Handler) servePageLink(writer http.ResponseWriter, request *http.Request, accessKeyID string) {
-	query, err := h.signPageQuery(request, accessKeyID)
+func (h *Handler) servePageLink(writer http.ResponseWriter, request *http.Request) {
+	query, err := h.signPageQuery(request, request.Context().Value(requesterKey{}).(string))
 	if err != nil {
 		writeError(writer, err)
 		return
@@ -90,7 +90,7 @@ func (h *Handler) servePageLink(writer http.ResponseWriter, request *http.Reques
 }
 
 func (h *Handler) signPageQuery(request *http.Request, accessKeyID string) (string, error) {
-	text := request.URL.Query().Get("lifetime")
+	text := request.Form.Get("lifetime")
 	lifetime, err := time.ParseDuration(text)
 	if err != nil || lifetime < time.Second || lifetime > maxLinkLifetime {
 		return "", fmt.Errorf("%w: lifetime is %q, expected 1s to %v", errInvalid, text, maxLinkLifetime)
