@@ -51,7 +51,7 @@ shares among its clients. It passes all other requests to a healthy node.`,
 		if err := checkNoLoop(listenAddress, options.Endpoints); err != nil {
 			return err
 		}
-		options.MemoryBytes, options.Logger = int64(memoryBytes), slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+		options.MemoryBytes, options.Logger = int64(memoryBytes), slog.New(slog.NewJSONHandler(escapingWriter{command.ErrOrStderr()}, nil))
 		signal.Ignore(syscall.SIGHUP)
 		return proxy.Run(command.Context(), address, options)
 	}
@@ -80,7 +80,7 @@ func loadProxyOptions(ctx context.Context, connection *s3ConnectionFlags, extraP
 func checkNoLoop(listenAddress *net.TCPAddr, endpoints []string) error {
 	for _, endpoint := range endpoints {
 		parsed, err := url.Parse(endpoint)
-		if err != nil || parsed.Port() != fmt.Sprint(listenAddress.Port) {
+		if err != nil || parsed.User != nil || parsed.RawQuery != "" || parsed.Port() != fmt.Sprint(listenAddress.Port) {
 			continue // proxy.New reports a malformed endpoint.
 		}
 		target, err := net.ResolveTCPAddr("tcp", parsed.Host)

@@ -86,7 +86,7 @@ func (c *clusterSettings) refresh(ctx context.Context, signer Key) error {
 // CheckCluster fails if no endpoint responds or if the cluster refuses one of the keys. It accepts a cluster
 // that responds but cannot serve at the moment.
 func (p *Proxy) CheckCluster(ctx context.Context) error {
-	for _, key := range p.cluster.keys {
+	for index, key := range p.cluster.keys {
 		switch err := p.cluster.refresh(ctx, key); {
 		case err == nil:
 		case errors.Is(err, blockclient.ErrUnsupported):
@@ -94,10 +94,18 @@ func (p *Proxy) CheckCluster(ctx context.Context) error {
 		case s3client.GetStatusCode(err) == 0:
 			return fmt.Errorf("none of the %d endpoints, of which the first is %s, can be reached: %w", len(p.endpoints.Clients), p.endpoints.Clients[0].Endpoint(), err)
 		case s3client.IsTransient(err):
-			p.logger.Warn("the cluster cannot check an access key at the moment", "access_key_id", key.ID, "error", err)
+			p.logger.Warn("the cluster cannot check an access key at the moment", "key", describeKey(index), "error", err)
 		default:
-			return fmt.Errorf("the cluster refuses a request with the access key %s: %w", key.ID, err)
+			return fmt.Errorf("the cluster refuses a request with %s: %w", describeKey(index), err)
 		}
 	}
 	return nil
+}
+
+// describeKey names the key at index in Options.Keys without its id, in whose place a user may have put the secret.
+func describeKey(index int) string {
+	if index == 0 {
+		return "the access key of the environment or of --profile"
+	}
+	return fmt.Sprintf("the access key of profile %d of --extra-profiles", index)
 }

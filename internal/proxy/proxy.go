@@ -126,9 +126,9 @@ const (
 // connect sets endpoints and forwarder, and returns a client for each key. All share what is known about failed endpoints.
 func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]*blockclient.Client, error) {
 	clients := map[string]*blockclient.Client{}
-	for _, key := range options.Keys {
+	for index, key := range options.Keys {
 		if clients[key.ID] != nil {
-			return nil, fmt.Errorf("the access key %s is given twice", key.ID)
+			return nil, fmt.Errorf("%s is given twice", describeKey(index))
 		}
 		signers, err := s3client.NewClients(s3client.Config{AccessKey: key.ID, SecretKey: key.Secret, Transport: options.Transport}, options.Endpoints)
 		if err != nil {

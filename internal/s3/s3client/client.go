@@ -73,7 +73,7 @@ func New(config Config) (*Client, error) {
 	baseURL, err := url.Parse(config.Endpoint)
 	if err != nil || (baseURL.Scheme != "http" && baseURL.Scheme != "https") || baseURL.Host == "" ||
 		strings.Trim(baseURL.Path, "/") != "" || baseURL.RawQuery != "" || baseURL.User != nil {
-		return nil, fmt.Errorf("endpoint %q must have the form http://host:port or https://host:port", config.Endpoint)
+		return nil, fmt.Errorf("endpoint %q must have the form http://host:port or https://host:port", redactEndpoint(config.Endpoint))
 	}
 	if config.Region == "" {
 		config.Region = defaultRegion
@@ -102,6 +102,18 @@ func New(config Config) (*Client, error) {
 	}
 	client.baseURL.Store(&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host})
 	return client, nil
+}
+
+// redactEndpoint omits the parts of a malformed endpoint that may hold a secret. url.URL.Redacted needs a URL that parses,
+// which one with a slash in its secret does not.
+func redactEndpoint(endpoint string) string {
+	if index := strings.LastIndex(endpoint, "@"); index >= 0 {
+		endpoint = "CREDENTIALS" + endpoint[index:]
+	}
+	if prefix, _, hasQuery := strings.Cut(endpoint, "?"); hasQuery {
+		return prefix + "?QUERY"
+	}
+	return endpoint
 }
 
 // NewClients returns one client for each endpoint, otherwise configured alike.
