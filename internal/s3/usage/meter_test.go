@@ -16,3 +16,11 @@ func TestManyBucketsOfOneKeyAreCountedTogether(t *testing.T) {
 		t.Errorf("unexpected counts in %d accounts: %v", len(counts), counts)
 	}
 }
+
+func TestReportCannotOverflowACounter(t *testing.T) {
+	for value, expectedBytes := range map[string]uint64{"2,1000,0": 1000, "0,18446744073701163008,0": 0, "4294967295,1000,0": 0} {
+		if actual := ParseProxyHeader(value).SentBytes; actual != expectedBytes {
+			t.Errorf("%s: expected %d bytes, actual %d", value, expectedBytes, actual)
+		}
+	}
+}
