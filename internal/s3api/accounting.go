@@ -2,16 +2,15 @@ package s3api
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"net/http"
 	"strings"
 	"time"
 
+	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/s3/addressing"
 	"shardwalk/internal/s3/sigv4"
 	"shardwalk/internal/s3/usage"
-	"shardwalk/internal/store/object"
 )
 
 // countUsage adds a finished request to the meter.
@@ -41,19 +40,17 @@ func (h *Handler) countUsage(r *request) {
 	h.options.Usage.AddCounts(account, counts)
 }
 
-// isOverwriteWithoutDeleteRight reports whether the request may replace an object that its access key must not delete.
-// That destroys the content too, so it is logged like a delete.
-func (h *Handler) isOverwriteWithoutDeleteRight(r *request) bool {
-	if h.options.RequestLog == nil || !r.operation.storesObject() || r.identity.Permissions.Allows(r.bucket, r.key, sigv4.ReadWriteDelete) {
-		return false
+// watchForOverwrite makes the commit report whether it may replace an object that the request's access key must not delete.
+// That destroys the content too, so it is logged like a delete. An object may appear until then.
+func (h *Handler) watchForOverwrite(r *request) {
+	if h.options.RequestLog != nil && r.operation.storesObject() && !r.identity.Permissions.Allows(r.bucket, r.key, sigv4.ReadWriteDelete) {
+		r.ctx = quorum.WithReplacementFlag(r.ctx, &r.isAuditedOverwrite)
 	}
-	_, err := h.options.Objects.Head(r.ctx, r.bucket, r.key)
-	return !errors.Is(err, object.ErrNotFound)
 }
 
 // logRequest writes the line of a finished request, if the request log covers it.
 func (h *Handler) logRequest(r *request, duration time.Duration) {
-	isAudited := r.isAudited && r.identity.AccessKeyID != ""
+	isAudited := (r.isAudited || r.isAuditedOverwrite.Load()) && r.identity.AccessKeyID != ""
 	if h.options.RequestLog == nil || !isAudited && !h.options.LogsAllRequests {
 		return
 	}

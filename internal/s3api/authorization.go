@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"fmt"
 	"net/http"
 
 	"shardwalk/internal/s3/sigv4"
@@ -62,6 +63,7 @@ func (r *request) authorize(bucketName, prefix string, access sigv4.Access) erro
 	if allowedPrefixes == nil {
 		return newError(http.StatusForbidden, "AccessDenied", "The access key may not %s in the bucket %.80q.", accessVerbs[access], bucketName)
 	}
-	return newError(http.StatusForbidden, "AccessDenied", "In the bucket %q, the access key may %s only under the prefixes %q, and the request is for %q.",
-		bucketName, accessVerbs[access], allowedPrefixes, prefix)
+	// DeleteObjects repeats the message for each of its keys.
+	return newError(http.StatusForbidden, "AccessDenied", "In the bucket %q, the access key may %s only under the prefixes %.200s, and the request is for %.200q.",
+		bucketName, accessVerbs[access], fmt.Sprintf("%q", allowedPrefixes), prefix)
 }

@@ -70,7 +70,12 @@ func (h *Handler) headBucket(r *request) error {
 }
 
 func (h *Handler) deleteBucket(r *request) error {
-	if err := h.options.Buckets.Delete(r.ctx, r.bucket); err != nil {
+	var refusal error
+	if !r.identity.Permissions.Allows(r.bucket, "", sigv4.ManageVersions) {
+		refusal = newError(http.StatusForbidden, "AccessDenied",
+			"The bucket %q has versioning or lifecycle rules, which its deletion would end. That needs a key with --manage-versions.", r.bucket)
+	}
+	if err := h.options.Buckets.DeleteUnlessProtected(r.ctx, r.bucket, refusal); err != nil {
 		return err
 	}
 	r.writeStatus(http.StatusNoContent)

@@ -139,7 +139,7 @@ func NewHandler(options Options) *Handler {
 		smallWrites:  newPool(admission.PoolOptions{Name: "small_writes", ActiveTime: admission.QueueTimeout, RefusesEarly: true}),
 		mediumWrites: newPool(admission.PoolOptions{Name: "medium_writes", ActiveTime: admission.QueueTimeout, RefusesEarly: true, SlotCount: max(slotCount/8, 1)}),
 		streams:      newPool(admission.PoolOptions{Name: "large_transfers"}),
-		documents:    newPool(admission.PoolOptions{Name: "large_documents", CapacityBytes: poolBytes}),
+		documents:    newPool(admission.PoolOptions{Name: "large_documents", CapacityBytes: poolBytes, JoinsBatches: true}),
 		responses:    newPool(admission.PoolOptions{Name: "large_responses", CapacityBytes: poolBytes}),
 		tickets:      newPool(admission.PoolOptions{Name: "tickets", CapacityBytes: poolBytes, SlotCount: int(poolBytes / minTicketBytes)}),
 	}
@@ -229,7 +229,7 @@ func (h *Handler) serve(r *request) error {
 	if err := h.beginProxiedWrite(r); err != nil {
 		return err
 	}
-	r.isAudited = r.isAudited || h.isOverwriteWithoutDeleteRight(r)
+	h.watchForOverwrite(r)
 	if err := selected.serve(r); !errors.Is(err, errTransferNotAdmitted) {
 		return err
 	}

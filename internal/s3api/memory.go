@@ -20,7 +20,7 @@ const (
 	// Each smaller response lowers it by 1/sizeDecayDivisor.
 	initialResponseSize = 512 << 10
 	sizeDecayDivisor    = 16
-	maxResponseClasses  = 1024
+	maxResponseClasses  = 8192
 
 	defaultMemoryLimitBytes = 1536 << 20
 	// The XML that passes share gets 1/renderingShare of the node's limit, up to maxRenderingBytes.
@@ -35,25 +35,31 @@ func GetRenderingBytes(memoryLimitBytes int64) int64 {
 var errResponseNotAdmitted = errors.New("the response is larger than expected, and its memory is not available")
 
 // responseClass identifies the listings whose responses are expected to have similar sizes.
-type responseClass struct{ bucket, operation, blockOperation, maxKeys, delimiter string }
+type responseClass struct{ accessKeyID, bucket, operation, blockOperation, maxKeys, delimiter string }
 
 var responseClassSeed = maphash.MakeSeed()
 
 // limitResponse wraps a read that builds its whole response in memory. The size is not known in advance, so the
 // request first waits for the memory that its class has recently needed. If it needs more, and that is not free,
 // it discards its response and starts again. A request that waits therefore holds no response.
+//
+// An expected size of up to initialResponseSize may be only that guess, so a key that holds none does not wait for it behind other keys.
 func (h *Handler) limitResponse(serve func(*request) error) func(*request) error {
 	return func(r *request) error {
 		budget := &responseBudget{handler: h, request: r, class: maphash.Comparable(responseClassSeed, responseClass{
-			r.bucket, r.operation.name, r.query.Get(blockapi.OperationParameter), r.query.Get("max-keys"), r.query.Get("delimiter"),
+			r.identity.AccessKeyID, r.bucket, r.operation.name, r.query.Get(blockapi.OperationParameter), r.query.Get("max-keys"), r.query.Get("delimiter"),
 		})}
 		var isKnown bool
 		if budget.expectedSize, isKnown = h.responseSizes.Peek(budget.class); !isKnown {
 			budget.expectedSize = initialResponseSize
 		}
-		for {
-			if err := budget.waitForMemory(); err != nil {
-				return err
+		skipsWait := budget.expectedSize != 0 && budget.expectedSize <= initialResponseSize &&
+			h.responses.IsBlockedByOthers(admission.Flow{AccessKeyID: r.identity.AccessKeyID}, responseFactor*initialResponseSize)
+		for ; ; skipsWait = false {
+			if !skipsWait {
+				if err := budget.waitForMemory(); err != nil {
+					return err
+				}
 			}
 			r.responseBudget = budget
 			err := serve(r)

@@ -219,6 +219,9 @@ func parseDeleteRequest(content []byte) (*deleteRequest, error) {
 	return &document, nil
 }
 
+// truncateEcho cuts a field that is far too long to be valid, because its escapes can take five times its size.
+func truncateEcho(text string) string { return text[:min(len(text), 2*maxKeyBytes)] }
+
 func (h *Handler) deleteObjects(r *request) error {
 	claim, err := parseChecksumClaim(r.http.Header)
 	if err != nil {
@@ -235,7 +238,7 @@ func (h *Handler) deleteObjects(r *request) error {
 	var result deleteResult
 	var unavailableCount int
 	for index, err := range h.deleteConcurrently(r, document.Objects) {
-		outcome := deleteOutcome{Key: document.Objects[index].Key, VersionID: document.Objects[index].VersionID}
+		outcome := deleteOutcome{Key: truncateEcho(document.Objects[index].Key), VersionID: truncateEcho(document.Objects[index].VersionID)}
 		if err == nil {
 			if marker := document.Objects[index].marker; marker.IsMarker {
 				outcome.DeleteMarker, outcome.DeleteMarkerVersionID = true, marker.String()

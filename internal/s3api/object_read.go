@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -134,6 +135,16 @@ func (r *request) writeObjectHeader(selected selection, readErr error) error {
 		return nil
 	}
 	r.writeStatus(http.StatusOK)
+	return nil
+}
+
+// checkOverrides refuses a response-* parameter whose value no header can have (RFC 9110, section 5.5).
+func checkOverrides(query url.Values) error {
+	for name, values := range query {
+		if strings.HasPrefix(name, overridePrefix) && strings.ContainsFunc(values[0], func(char rune) bool { return char < ' ' && char != '\t' || char == 0x7F }) {
+			return newArgumentError(name, values[0], "The value of %.80q has a control character, which no header can have.", name)
+		}
+	}
 	return nil
 }
 

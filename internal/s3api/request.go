@@ -42,7 +42,9 @@ type request struct {
 	operation *operation
 	// isAudited makes an authenticated request appear in the request log, even if its routing failed.
 	isAudited bool
-	slots     []*admission.Slot
+	// isAuditedOverwrite has the same effect. See Handler.watchForOverwrite.
+	isAuditedOverwrite atomic.Bool
+	slots              []*admission.Slot
 	// slotMutex orders the two uses of slots and stream.limitedSlot that can be concurrent: the status line of keepAlive, and the wait for a ticket.
 	slotMutex sync.Mutex
 	// isDelayed is set once the request, or a key of its batch, has waited for a slot for over minCountedDelay.

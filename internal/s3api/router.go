@@ -59,7 +59,7 @@ func (h *Handler) listOperations() []operation {
 		{"GetBucketCors", http.MethodGet, bucketResource, "cors", false, nil, anyReadPermission, h.getBucketCORS},
 		{"PutBucketCors", http.MethodPut, bucketResource, "cors", false, nil, deletePermission, h.putBucketCORS},
 		{"DeleteBucketCors", http.MethodDelete, bucketResource, "cors", false, nil, deletePermission, h.deleteBucketCORS},
-		{"GetBucketLifecycleConfiguration", http.MethodGet, bucketResource, "lifecycle", false, nil, anyReadPermission, h.getBucketLifecycle},
+		{"GetBucketLifecycleConfiguration", http.MethodGet, bucketResource, "lifecycle", false, nil, readPermission, h.getBucketLifecycle},
 		{"PutBucketLifecycleConfiguration", http.MethodPut, bucketResource, "lifecycle", false, nil, manageVersionsPermission, h.putBucketLifecycle},
 		{"DeleteBucketLifecycle", http.MethodDelete, bucketResource, "lifecycle", false, nil, manageVersionsPermission, h.deleteBucketLifecycle},
 		{"GetBucketVersioning", http.MethodGet, bucketResource, "versioning", false, nil, anyReadPermission, h.getBucketVersioning},
@@ -219,7 +219,7 @@ func (o *operation) validate(r *request) error {
 		return newBadRequest("InvalidRequest", "The request has x-amz-copy-source, but names no destination key.")
 	}
 	if o.resource == objectResource {
-		if err := cmp.Or(validateObjectName(r.key), r.parseVersionParameter()); err != nil {
+		if err := cmp.Or(validateObjectName(r.key), r.parseVersionParameter(), checkOverrides(r.query)); err != nil {
 			return err
 		}
 	}

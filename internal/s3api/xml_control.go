@@ -26,8 +26,17 @@ func isForbiddenInXML(char rune) bool {
 }
 
 // substituteForbiddenCharacters reports isReversible=false if content contains
-// a CDATA section, in which a character reference is ordinary text.
+// a CDATA section, in which a character reference is ordinary text, or more such characters than all valid keys together.
 func substituteForbiddenCharacters(content []byte) (substituted []byte, isReversible bool) {
+	forbiddenCount := 0
+	for _, char := range content {
+		if isForbiddenInXML(rune(char)) || char == escapeCharacter {
+			forbiddenCount++
+		}
+	}
+	if forbiddenCount > maxDeleteKeyCount*maxKeyBytes {
+		return nil, false
+	}
 	isReversible = !bytes.Contains(content, []byte("<![CDATA["))
 	substituted = substitutionCandidates.ReplaceAllFunc(content, func(match []byte) []byte {
 		if char := decodeCandidate(match); isForbiddenInXML(char) || char == escapeCharacter {

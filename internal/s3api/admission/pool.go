@@ -17,6 +17,9 @@ const (
 	// Beyond its slots and its memory, a pool has a reserve of 1/reserveDivisor for the flows that hold little. A request
 	// that makes progress is never evicted, so the long requests of one flow would otherwise exclude all others.
 	reserveDivisor = 8
+	// 1/smallReserveDivisor of the reserve of memory is only for requests of up to maxSmallBytes, such as a delete of 1,000 keys.
+	smallReserveDivisor = 4
+	maxSmallBytes       = 4 << 20
 )
 
 // ErrRefused means that a request got no slot.
@@ -35,6 +38,8 @@ type PoolOptions struct {
 	Name                      string
 	SlotCount, MaxQueueLength int
 	CapacityBytes             int64
+	// JoinsBatches makes the batches of an access key a part of its one flow.
+	JoinsBatches bool
 	// RefusesEarly refuses a request as soon as it is expected to time out in the queue. That needs short requests, which end at a steady rate.
 	RefusesEarly bool
 	// A request counts toward the limit for at most ActiveTime. By then it is waiting for a failed peer, and must not hold up the others.
@@ -52,6 +57,9 @@ type Pool struct {
 	free  []*Slot
 	// freeBytes is negative while the reserve is in use, or a request that exceeds the whole capacity runs alone.
 	freeBytes int64
+	// passedCount and passedBytes describe the slots that have passed a blocked request. They are not taken from freeBytes, so they never delay that request.
+	passedCount int
+	passedBytes int64
 	// flows has those that hold a slot or wait. waitingFlows has the latter, the least recently served first.
 	flows        map[Flow]*flowState
 	waitingFlows []*flowState
@@ -93,6 +101,7 @@ func NewPool(options PoolOptions, metrics *Metrics) *Pool {
 
 // Acquire returns a slot that the caller must release, ErrRefused, or the error of ctx. Unless mayWait is set, it fails instead of waiting.
 func (a *Pool) Acquire(ctx context.Context, flow Flow, batchTime time.Time, byteCount int64, mayWait bool) (*Slot, error) {
+	flow.IsBatch = flow.IsBatch && !a.JoinsBatches
 	a.mutex.Lock()
 	now, state := time.Now(), a.flows[flow]
 	if state == nil {
@@ -109,7 +118,7 @@ func (a *Pool) Acquire(ctx context.Context, flow Flow, batchTime time.Time, byte
 		a.removeIfIdleLocked(state)
 		return nil, ErrRefused
 	}
-	return a.assignLocked(state, byteCount, now), nil
+	return a.assignLocked(state, byteCount, false, now), nil
 }
 
 // HasWaiters reports whether a request is queued.
@@ -119,11 +128,18 @@ func (a *Pool) HasWaiters() bool {
 	return a.queueLength > 0
 }
 
+// IsBlockedByOthers reports whether a request for byteCount bytes might wait although flow neither holds nor awaits a slot.
+func (a *Pool) IsBlockedByOthers(flow Flow, byteCount int64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.flows[flow] == nil && (a.queueLength > 0 || !a.hasRoomLocked(new(flowState), byteCount))
+}
+
 // GetFreeBytes returns the part of CapacityBytes that no slot holds.
 func (a *Pool) GetFreeBytes() int64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.freeBytes
+	return a.freeBytes - a.passedBytes
 }
 
 // GetLimit returns the argument of the last SetLimit.
@@ -173,9 +189,31 @@ func (a *Pool) removeIfIdleLocked(state *flowState) {
 
 // hasRoomLocked lets a flow use the reserve while it holds less than remains of it. So each flow leaves about half for the next.
 func (a *Pool) hasRoomLocked(state *flowState, byteCount int64) bool {
-	hasSlot := a.countRunningLocked() < a.SlotCount || state.heldCount < len(a.free)
-	hasMemory := byteCount <= a.freeBytes || state.heldBytes+byteCount <= a.freeBytes+a.CapacityBytes/reserveDivisor
-	return a.countRunningLocked() == 0 || hasSlot && hasMemory
+	hasMemory := byteCount <= a.freeBytes || state.heldBytes+byteCount <= a.freeBytes+a.getReserveBytes(byteCount)-a.passedBytes
+	return a.hasSlotLocked(state) && (hasMemory || a.countRunningLocked() == a.passedCount)
+}
+
+func (a *Pool) hasSlotLocked(state *flowState) bool {
+	return a.countRunningLocked() < a.SlotCount || state.heldCount < len(a.free)
+}
+
+// mayPassLocked reports whether a request fits in what remains of the reserve alone. A request that exceeds
+// the whole capacity leaves the small ones their part.
+func (a *Pool) mayPassLocked(state *flowState, byteCount int64) bool {
+	usedBytes := max(-a.freeBytes, 0)
+	if usedBytes > a.getReserveBytes(0) {
+		usedBytes = a.getReserveBytes(maxSmallBytes + 1)
+	}
+	return a.hasSlotLocked(state) && state.heldBytes+byteCount <= a.getReserveBytes(byteCount)-usedBytes-a.passedBytes
+}
+
+// getReserveBytes returns the part of the reserve that a request of byteCount bytes may use.
+func (a *Pool) getReserveBytes(byteCount int64) int64 {
+	reserveBytes := a.CapacityBytes / reserveDivisor
+	if byteCount > maxSmallBytes {
+		return reserveBytes - reserveBytes/smallReserveDivisor
+	}
+	return reserveBytes
 }
 
 func (a *Pool) isBelowLimitLocked(now time.Time) bool {
@@ -193,14 +231,24 @@ func (a *Pool) getExpiryDelayLocked(now time.Time) time.Duration {
 	return a.ActiveTime - now.Sub(a.active.Front().Value.(*Slot).activeTime)
 }
 
-func (a *Pool) assignLocked(state *flowState, byteCount int64, now time.Time) *Slot {
+func (a *Pool) assignLocked(state *flowState, byteCount int64, hasPassed bool, now time.Time) *Slot {
 	assigned := a.free[len(a.free)-1]
-	a.free, a.freeBytes = a.free[:len(a.free)-1], a.freeBytes-byteCount
-	assigned.flow, assigned.byteCount = state.flow, byteCount
+	a.free = a.free[:len(a.free)-1]
+	assigned.flow, assigned.byteCount, assigned.hasPassed = state.flow, byteCount, hasPassed
+	a.countMemoryLocked(assigned, 1)
 	state.heldCount, state.heldBytes = state.heldCount+1, state.heldBytes+byteCount
 	assigned.activateLocked(now)
 	a.refusalCredit = min(a.refusalCredit+refusalsPerGrant, maxRefusalCredit)
 	return assigned
+}
+
+// countMemoryLocked takes the memory of slot if sign is 1, and returns it if sign is -1.
+func (a *Pool) countMemoryLocked(slot *Slot, sign int) {
+	if byteCount := int64(sign) * slot.byteCount; slot.hasPassed {
+		a.passedCount, a.passedBytes = a.passedCount+sign, a.passedBytes+byteCount
+	} else {
+		a.freeBytes -= byteCount
+	}
 }
 
 // unlockAndWait requires that flow is in a.flows.
@@ -297,10 +345,10 @@ func (a *Pool) evictStalledClientsLocked() {
 }
 
 // selectNextFlowLocked returns the flow whose first waiter runs next, or nil. Once that of the preferred flow does
-// not fit, only suspended requests pass it, so that small requests cannot starve a large one.
-func (a *Pool) selectNextFlowLocked() *flowState {
+// not fit, only suspended requests and those that fit in the reserve pass it, so that small requests cannot starve a large one.
+func (a *Pool) selectNextFlowLocked() (_ *flowState, hasPassed bool) {
 	if a.queueLength == 0 {
-		return nil
+		return nil, false
 	}
 	next := slices.MinFunc(a.waitingFlows, func(left, right *flowState) int {
 		if a.countRunningLocked() < a.SlotCount { // While slots are free, flows compete only for the limit.
@@ -309,18 +357,18 @@ func (a *Pool) selectNextFlowLocked() *flowState {
 		return left.heldCount - right.heldCount
 	})
 	if first := getWaiter(next.queue.Front()); first.suspended != nil || a.hasRoomLocked(next, first.byteCount) {
-		return next
+		return next, false
 	}
 	for _, state := range a.waitingFlows {
-		if getWaiter(state.queue.Front()).suspended != nil {
-			return state
+		if first := getWaiter(state.queue.Front()); first.suspended != nil || a.CapacityBytes > 0 && a.mayPassLocked(state, first.byteCount) {
+			return state, true
 		}
 	}
-	return nil
+	return nil, false
 }
 
 func (a *Pool) grantSlotsLocked() {
-	for state := a.selectNextFlowLocked(); state != nil; state = a.selectNextFlowLocked() {
+	for state, hasPassed := a.selectNextFlowLocked(); state != nil; state, hasPassed = a.selectNextFlowLocked() {
 		now, next := time.Now(), getWaiter(state.queue.Front())
 		if !a.isBelowLimitLocked(now) {
 			a.scheduleLocked(&a.isExpiryScheduled, a.getExpiryDelayLocked(now), a.grantSlotsLocked)
@@ -328,7 +376,7 @@ func (a *Pool) grantSlotsLocked() {
 		}
 		granted := next.suspended
 		if granted == nil {
-			granted = a.assignLocked(state, next.byteCount, now)
+			granted = a.assignLocked(state, next.byteCount, hasPassed, now)
 		} else {
 			granted.activateLocked(now)
 		}

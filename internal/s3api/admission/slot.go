@@ -19,6 +19,8 @@ type Slot struct {
 	pool      *Pool
 	flow      Flow
 	byteCount int64
+	// hasPassed is set if the slot counts in Pool.passedBytes.
+	hasPassed bool
 	// activeElement is nil while the slot is suspended. Otherwise the slot has counted toward the limit since activeTime.
 	activeElement *list.Element
 	activeTime    time.Time
@@ -96,6 +98,7 @@ func (s *Slot) Release() {
 	state.heldCount, state.heldBytes = state.heldCount-1, state.heldBytes-s.byteCount
 	state.queue.releaseCount++
 	a.removeIfIdleLocked(state)
-	a.free, a.freeBytes = append(a.free, s), a.freeBytes+s.byteCount
+	a.free = append(a.free, s)
+	a.countMemoryLocked(s, -1)
 	a.grantSlotsLocked()
 }

@@ -185,6 +185,7 @@ func TestInvalidGrantsAreRefused(t *testing.T) {
 			{ReadOnlyScopes: []string{"audit"}, ManagesVersions: true},
 			{ReadWriteScopes: []string{"audit"}, DeniesDelete: true, ManagesVersions: true},
 			{IsAdmin: true, Description: "two\nlines"},
+			{IsAdmin: true, Description: "reversed \u202e text"},
 		} {
 			if _, err := f.store.AddKey(t.Context(), grant); !errors.Is(err, ErrInvalid) {
 				t.Errorf("grant %+v: expected ErrInvalid, actual %v", grant, err)

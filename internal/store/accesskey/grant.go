@@ -47,8 +47,8 @@ func (g *Grant) validate() error {
 		return fmt.Errorf("%w: %d buckets and prefixes exceed the limit of %d", ErrInvalid, len(scopes), maxScopeCount)
 	case len(strings.Join(scopes, "")) > maxScopeBytes:
 		return fmt.Errorf("%w: the buckets and prefixes together exceed the limit of %d bytes", ErrInvalid, maxScopeBytes)
-	case len(g.Description) > maxDescriptionLength || strings.ContainsFunc(g.Description, unicode.IsControl):
-		return fmt.Errorf("%w: the description must be one line of at most %d bytes", ErrInvalid, maxDescriptionLength)
+	case len(g.Description) > maxDescriptionLength || strings.ContainsFunc(g.Description, func(char rune) bool { return unicode.In(char, unicode.Cc, unicode.Bidi_Control) }):
+		return fmt.Errorf("%w: the description must be one line of at most %d bytes, without control characters", ErrInvalid, maxDescriptionLength)
 	}
 	isNamed := map[[2]string]bool{}
 	for _, scope := range scopes {

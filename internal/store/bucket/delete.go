@@ -19,12 +19,19 @@ const maxConcurrentFences = 32
 //
 // The quorums of an acknowledged commit, of the fence and of the second scan have a disk in common, because
 // N > 3P. That disk accepted the commit before the fence, and so the scan finds it.
-func (s *Store) Delete(ctx context.Context, name string) error {
+func (s *Store) Delete(ctx context.Context, name string) error { return s.DeleteUnlessProtected(ctx, name, nil) }
+
+// DeleteUnlessProtected is Delete. Unless refusal is nil, it returns that instead of ending versioning or lifecycle rules.
+// The deletion succeeds the very state that was checked, so no concurrent change escapes it.
+func (s *Store) DeleteUnlessProtected(ctx context.Context, name string, refusal error) error {
 	check := s.newClientCheck(name)
 	for range maxAttemptCount {
 		latest, err := s.readExisting(ctx, name)
 		if err != nil {
 			return err
+		}
+		if current := latest.bucket; refusal != nil && (current.IsVersioned() || current.state == stateEnabling || current.Settings.Get(SettingLifecycle) != "") {
+			return refusal
 		}
 		if latest.bucket.state != stateDeleting {
 			if err := check.Confirm(ctx); err != nil {
