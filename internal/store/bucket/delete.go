@@ -19,7 +19,9 @@ const maxConcurrentFences = 32
 //
 // The quorums of an acknowledged commit, of the fence and of the second scan have a disk in common, because
 // N > 3P. That disk accepted the commit before the fence, and so the scan finds it.
-func (s *Store) Delete(ctx context.Context, name string) error { return s.DeleteUnlessProtected(ctx, name, nil) }
+func (s *Store) Delete(ctx context.Context, name string) error {
+	return s.DeleteUnlessProtected(ctx, name, nil)
+}
 
 // DeleteUnlessProtected is Delete. Unless refusal is nil, it returns that instead of ending versioning or lifecycle rules.
 // The deletion succeeds the very state that was checked, so no concurrent change escapes it.
