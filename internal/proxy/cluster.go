@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -94,17 +95,22 @@ func (p *Proxy) CheckCluster(ctx context.Context) error {
 		case s3client.GetStatusCode(err) == 0:
 			return fmt.Errorf("none of the %d endpoints, of which the first is %s, can be reached: %w", len(p.endpoints.Clients), p.endpoints.Clients[0].Endpoint(), err)
 		case s3client.IsTransient(err):
-			p.logger.Warn("the cluster cannot check an access key at the moment", "key", describeKey(index), "error", err)
+			p.logger.Warn("the cluster cannot check an access key at the moment", "key", describeKey(key, index), "error", err)
 		default:
-			return fmt.Errorf("the cluster refuses a request with %s: %w", describeKey(index), err)
+			return fmt.Errorf("the cluster refuses a request with %s: %w", describeKey(key, index), err)
 		}
 	}
 	return nil
 }
 
-// describeKey names the key at index in Options.Keys without its id, in whose place a user may have put the secret.
-func describeKey(index int) string {
-	if index == 0 {
+// accessKeyIDPattern matches every generated id, and no generated secret.
+var accessKeyIDPattern = regexp.MustCompile(`^[A-Z0-9]{1,20}$`)
+
+// describeKey names key, which is at index in Options.Keys. It omits an unusual id, which may be a misplaced secret.
+func describeKey(key Key, index int) string {
+	if accessKeyIDPattern.MatchString(key.ID) {
+		return "the access key " + key.ID
+	} else if index == 0 {
 		return "the access key of the environment or of --profile"
 	}
 	return fmt.Sprintf("the access key of profile %d of --extra-profiles", index)

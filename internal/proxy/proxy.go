@@ -128,7 +128,7 @@ func (p *Proxy) connect(lifetime context.Context, options *Options) (map[string]
 	clients := map[string]*blockclient.Client{}
 	for index, key := range options.Keys {
 		if clients[key.ID] != nil {
-			return nil, fmt.Errorf("%s is given twice", describeKey(index))
+			return nil, fmt.Errorf("%s is given twice", describeKey(key, index))
 		}
 		signers, err := s3client.NewClients(s3client.Config{AccessKey: key.ID, SecretKey: key.Secret, Transport: options.Transport}, options.Endpoints)
 		if err != nil {
