@@ -7,6 +7,7 @@ groups:
       - alert: ShardwalkSetUnavailable
         expr: >-
           sum by (set) (shardwalk_node_disk_voting) < scalar(max(shardwalk_node_set_quorum))
+          or max by (set) (shardwalk_node_disk_reaches_quorum) == 0
           or count(count by (set) (shardwalk_node_disk_voting)) < max(shardwalk_node_set_count)
           or absent(shardwalk_node_disk_voting)
         for: 1m

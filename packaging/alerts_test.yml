@@ -26,6 +26,21 @@ tests:
         exp_alerts:
           - exp_labels: {set: "0", severity: critical}
             exp_annotations: {summary: "Set 0 has no quorum: its objects and all listings fail."}
+  - name: one node of a set is cut off, and then all are
+    interval: 1m
+    input_series:
+      - {series: 'shardwalk_node_set_quorum{instance="a"}', values: 2x20}
+      - {series: 'shardwalk_node_disk_voting{set="0",instance="a"}', values: 1x20}
+      - {series: 'shardwalk_node_disk_voting{set="0",instance="b"}', values: 1x20}
+      - {series: 'shardwalk_node_disk_reaches_quorum{set="0",instance="a"}', values: 0x20}
+      - {series: 'shardwalk_node_disk_reaches_quorum{set="0",instance="b"}', values: 1x10 0x9}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardwalkSetUnavailable, exp_alerts: []}
+      - eval_time: 15m
+        alertname: ShardwalkSetUnavailable
+        exp_alerts:
+          - exp_labels: {set: "0", severity: critical}
+            exp_annotations: {summary: "Set 0 has no quorum: its objects and all listings fail."}
   - name: one set stops purging, and one disk stops scrubbing
     interval: 1m
     input_series:

@@ -58,19 +58,21 @@ func (f *adminFlags) printResult(output io.Writer, result any, printText func(io
 func bindAdminAction(command *cobra.Command, action adminAction) *cobra.Command {
 	var flags adminFlags
 	flags.registerAll(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		client, err := flags.connectToAnyNode(command.Context())
-		if err != nil {
-			return err
-		}
-		defer client.S3.Close()
-		result, printText, err := action(command.Context(), client, arguments)
-		if printText == nil {
-			return err
-		}
-		return errors.Join(flags.printResult(command.OutOrStdout(), result, printText), err)
-	}
+	command.RunE = func(command *cobra.Command, arguments []string) error { return flags.runAction(command, arguments, action) }
 	return command
+}
+
+func (f *adminFlags) runAction(command *cobra.Command, arguments []string, action adminAction) error {
+	client, err := f.connectToAnyNode(command.Context())
+	if err != nil {
+		return err
+	}
+	defer client.S3.Close()
+	result, printText, err := action(command.Context(), client, arguments)
+	if printText == nil {
+		return err
+	}
+	return errors.Join(f.printResult(command.OutOrStdout(), result, printText), err)
 }
 
 // findClusterFile returns "" if the endpoints and credentials are to come from the AWS configuration.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +18,7 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
+	var flags adminFlags
 	var printsLink bool
 	var checks statusChecks
 	var linkLifetime time.Duration
@@ -31,20 +33,24 @@ func newStatusCommand() *cobra.Command {
 	for _, name := range []string{"check", "safe-to-stop", "rejoined", "wait"} {
 		command.MarkFlagsMutuallyExclusive(name, "link")
 	}
-	return bindAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
+	flags.registerAll(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
 		if printsLink {
-			link, err := client.CreatePageLink(ctx, linkLifetime)
-			if err != nil {
-				return nil, nil, err
-			}
-			return map[string]string{"link": link}, newLinePrinter(link), nil
+			return flags.runAction(command, nil, func(ctx context.Context, client *admin.Client, _ []string) (any, func(io.Writer) error, error) {
+				link, err := client.CreatePageLink(ctx, linkLifetime)
+				if err != nil {
+					return nil, nil, err
+				}
+				return map[string]string{"link": link}, newLinePrinter(link), nil
+			})
 		}
-		status, err := checks.waitForStatus(ctx, client)
+		status, err := checks.waitForStatus(command.Context(), &flags)
 		if status == nil {
-			return nil, nil, err
+			return err
 		}
-		return status, func(output io.Writer) error { return printStatus(output, status) }, err
-	})
+		return errors.Join(flags.printResult(command.OutOrStdout(), status, func(output io.Writer) error { return printStatus(output, status) }), err)
+	}
+	return command
 }
 
 func newLinePrinter(line string) func(io.Writer) error {

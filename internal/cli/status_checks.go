@@ -52,11 +52,26 @@ func (c *statusChecks) checkStatus(status *admin.Status, age time.Duration) erro
 }
 
 // waitForStatus returns the first status that passes the checks. After the timeout it returns the last one, if any, with the error.
-func (c *statusChecks) waitForStatus(ctx context.Context, client *admin.Client) (*admin.Status, error) {
+// It connects again after a failed request, because no node may be listening yet, and the chosen one may stop.
+func (c *statusChecks) waitForStatus(ctx context.Context, flags *adminFlags) (status *admin.Status, err error) {
+	// A mistake in the flags or the files does not go away.
+	if _, err := flags.listCandidates(ctx); err != nil {
+		return nil, err
+	}
+	var client *admin.Client
 	for deadline := time.Now().Add(c.timeout); ; time.Sleep(statusRetryInterval) {
+		if status == nil {
+			if client, err = flags.connectToAnyNode(ctx); err == nil {
+				defer client.S3.Close()
+			}
+		}
 		requestTime := time.Now()
-		status, err := client.GetStatus(ctx)
-		if err == nil {
+		if client != nil {
+			status, err = client.GetStatus(ctx)
+		}
+		if err != nil {
+			status = nil
+		} else {
 			if client.Cluster != nil {
 				status.AddCommandRacks(client.Cluster)
 			}

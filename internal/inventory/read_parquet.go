@@ -129,11 +129,12 @@ func (s *parquetSchema) parseRow(row []parquetread.Value, entry *Entry) (err err
 	if s.columns[etagColumn].Name == "etag" && hasCSVEscape(string(entry.Key)) {
 		return newCSVEscapeError(entry.Key)
 	}
-	if row[sizeColumn].IsNull {
+	switch {
+	case row[sizeColumn].IsNull:
 		entry.Size = unknownValue
-	} else if s.columns[sizeColumn].ConvertedType.V == deprecated.Uint32 {
+	case s.columns[sizeColumn].ConvertedType.V == deprecated.Uint32:
 		entry.Size = int64(uint32(entry.Size))
-	} else if s.columns[sizeColumn].Type.V == format.Double {
+	case s.columns[sizeColumn].Type.V == format.Double:
 		size := math.Float64frombits(uint64(entry.Size))
 		if entry.Size = int64(size); float64(entry.Size) != size {
 			return fmt.Errorf("size %v is not an integer", size)

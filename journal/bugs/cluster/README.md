@@ -12,6 +12,8 @@
 | [operations-90](operations-90.md) | `--rejoined` and `--safe-to-stop` counted on disks that refuse commits |
 | [operator-5](operator-5.md) | the rolling restart could not change the root key |
 | [operator-6](operator-6.md) | `status` counted a node that was shutting down as healthy |
+| [operators-1](operators-1.md) | the alert for an unavailable set missed a partition |
+| [operators-6](operators-6.md) | `status --wait` did not wait for the first node |
 | [placement-3](placement-3.md) | concurrent rotations disable a key |
 | [runbooks-2](runbooks-2.md) | `--safe-to-stop` approved a stop that ended all PUTs |
 | [S1](S1.md) | the private authority could sign any name |

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -68,4 +69,25 @@ func TestStatusChecksWorkWhileTheRootKeyChanges(t *testing.T) {
 	secrets.ClusterSecret[0]++
 	requireNoError(t, os.WriteFile(path, secrets.FormatFile(), config.SecretsFileMode))
 	assertRefused(t, "SignatureDoesNotMatch", "status", "--cluster", cluster.ClusterFilePath)
+}
+
+func TestStatusWaitsForTheFirstNodeToListen(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startSmallCluster(t)
+	for index := range cluster.Info.Nodes {
+		cluster.StopNode(index, syscall.SIGTERM)
+	}
+	// This listener refuses the command's first attempt, which thus precedes the start.
+	listener, err := net.Listen("tcp", strings.TrimPrefix(cluster.Info.Nodes[0].Endpoint, "http://"))
+	requireNoError(t, err)
+	command := newCommand(t, "status", "--check", "--wait", waitTimeout.String(), "--cluster", cluster.ClusterFilePath)
+	command.Stderr = t.Output()
+	requireNoError(t, command.Start())
+	connection, err := listener.Accept()
+	requireNoError(t, errors.Join(err, listener.Close()))
+	requireNoError(t, connection.Close())
+	for index := range cluster.Info.Nodes {
+		requireNoError(t, cluster.StartNode(index))
+	}
+	requireNoError(t, command.Wait())
 }
