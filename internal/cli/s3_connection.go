@@ -123,7 +123,7 @@ func (f *s3ConnectionFlags) loadProfile(ctx context.Context) (awsProfile, error)
 	}
 	if f.profile == "" && (os.Getenv("AWS_ACCESS_KEY_ID") == "") != (os.Getenv("AWS_SECRET_ACCESS_KEY") == "") {
 		// The SDK would go on with the key of a profile.
-		return profile, errors.New("only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY is set")
+		return profile, errors.New("no credentials: only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY is set")
 	}
 	if profile.endpoint == "" && len(f.endpoints) == 0 && (f.profile != "" || os.Getenv("AWS_ENDPOINT_URL")+os.Getenv("AWS_ENDPOINT_URL_S3") == "") {
 		err = profile.checkAbsent(endpointSettingPattern)
