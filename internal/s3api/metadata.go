@@ -16,6 +16,8 @@ const (
 	maxUserMetadataBytes = 2 << 10
 	maxMetadataBytes     = 8 << 10
 	defaultContentType   = "binary/octet-stream"
+	// maxEncodedMetadataBytes bounds what RFC 2047 adds, which a client could pad.
+	maxEncodedMetadataBytes = 3 * maxMetadataBytes
 )
 
 // isStoredHeader reports whether the standard header with this canonical name is stored with an object.
@@ -30,7 +32,7 @@ func isStoredHeader(name string) bool {
 // extractMetadata returns the headers to store with an object.
 func extractMetadata(header http.Header) (object.Metadata, error) {
 	var metadata object.Metadata
-	userBytes, totalBytes := 0, 0
+	userBytes, totalBytes, encodedBytes := 0, 0, 0
 	for name, values := range header {
 		isUserMetadata := strings.HasPrefix(name, "X-Amz-Meta-")
 		if !isUserMetadata && !isStoredHeader(name) {
@@ -38,14 +40,20 @@ func extractMetadata(header http.Header) (object.Metadata, error) {
 		}
 		value := strings.Join(values, ",")
 		if name == "Content-Encoding" {
-			value = removeChunkedEncoding(value)
+			value = RemoveChunkedEncoding(value)
 		}
-		if isUserMetadata {
-			userBytes += len(name) - len(userMetadataPrefix) + measureMetadataValue(value)
-		} else if value == "" {
+		// What a GET adds, which is RFC 2047 and the default type, does not count, so that its headers can be stored again.
+		switch {
+		case isUserMetadata:
+			valueBytes := measureMetadataValue(value)
+			userBytes += len(name) - len(userMetadataPrefix) + valueBytes
+			totalBytes += len(name) + valueBytes
+		case value == "":
 			continue
+		case name != "Content-Type" || value != defaultContentType:
+			totalBytes += len(name) + len(value)
 		}
-		totalBytes += len(name) + len(value)
+		encodedBytes += len(name) + len(value)
 		metadata = append(metadata, object.Header{Name: strings.ToLower(name), Value: value})
 	}
 	if userBytes > maxUserMetadataBytes {
@@ -54,10 +62,14 @@ func extractMetadata(header http.Header) (object.Metadata, error) {
 	if totalBytes > maxMetadataBytes {
 		return nil, newSizeLimitError("MetadataTooLarge", "the stored headers", totalBytes, maxMetadataBytes)
 	}
+	if encodedBytes > maxEncodedMetadataBytes {
+		return nil, newSizeLimitError("MetadataTooLarge", "the encoded headers", encodedBytes, maxEncodedMetadataBytes)
+	}
 	return metadata, nil
 }
 
-func removeChunkedEncoding(contentEncoding string) string {
+// RemoveChunkedEncoding returns the Content-Encoding that is stored with an object.
+func RemoveChunkedEncoding(contentEncoding string) string {
 	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(encoding string) bool {
 		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
 	})
