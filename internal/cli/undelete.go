@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -23,7 +24,7 @@ Each line of the output has an outcome, a key and the id of that version. The ou
 (would-restore with --dry-run), exists, no-version and failed. The exit status is nonzero if a key
 has failed, or if the bucket was not versioned throughout the interval.`,
 		func(command *cobra.Command, source *inventory.Source) error {
-			if err := filter.Validate(); err != nil {
+			if err := cmp.Or(filter.Validate(), filter.CheckPrefix(source.Prefix)); err != nil {
 				return err
 			}
 			if options.Concurrency = store.concurrency; options.Concurrency < 1 {

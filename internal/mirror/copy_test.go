@@ -179,6 +179,33 @@ func TestChangeOfHeadersAloneIsCopied(t *testing.T) {
 	})
 }
 
+func TestHeadersAreComparedInAnyFormThatAStoreReturns(t *testing.T) {
+	for _, testCase := range []struct {
+		name, sourceValue, destinationValue string
+		isEqual                             bool
+	}{
+		{"X-Amz-Meta-Author", "Müller", "=?UTF-8?b?TcO8bGxlcg==?=", true}, {"X-Amz-Meta-Author", "M\xfcller", "=?ISO-8859-1?b?TfxsbGVy?=", true},
+		{"Content-Encoding", "gzip, aws-chunked", "gzip", true}, {"Cache-Control", "", "absent", true},
+		{"X-Amz-Meta-Author", "Möller", "=?UTF-8?b?TcO8bGxlcg==?=", false}, {"X-Amz-Meta-Author", "", "absent", false},
+	} {
+		runInDirection(t, betweenStores, func(f *fixture) {
+			f.source.write(contents{"a": "1"})
+			f.destination.write(contents{"a": "1"})
+			f.options.Mode, f.options.ComparesHeaders = Check, true
+			f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+				response, err := send()
+				if value := map[string]string{"/source/s1/a": testCase.sourceValue, "/destination/d1/a": testCase.destinationValue}[request.URL.Path]; value != "absent" {
+					response.Header.Set(testCase.name, value)
+				}
+				return response, err
+			}
+			if f.sync(); (len(f.events) == 0) != testCase.isEqual {
+				f.Errorf("%+v: actual events %v", testCase, f.events)
+			}
+		})
+	}
+}
+
 // The removal of a version makes the one before it current, with its own time.
 func TestOlderVersionThatReturnsInTheDestinationGetsTheSourcesHeaders(t *testing.T) {
 	runInDirections(t, bucketDirections, func(f *fixture) {

@@ -442,6 +442,58 @@ func TestUnavailableKeysFailAlone(t *testing.T) {
 	}
 }
 
+// As in an incremental run, only the unreadable objects and a new one have tasks.
+func TestManyUnreadableObjectsDoNotEndTheRun(t *testing.T) {
+	runInDirections(t, []string{down, betweenStores, withinStore}, func(f *fixture) {
+		f.source.write(generateObjects("lost", 200))
+		f.source.write(contents{"new": "1"})
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			if strings.Contains(request.URL.Path, "/lost") {
+				return newErrorResponse(http.StatusServiceUnavailable, "ServiceUnavailable")
+			}
+			return send()
+		}
+		f.expectFailure("200 of the keys failed")
+		if f.destination.expect(contents{"new": "1"}); len(f.objectRequests) > 200*10 {
+			f.Fatalf("expected few attempts for most objects, actual %d requests", len(f.objectRequests))
+		}
+	})
+}
+
+func TestOutageOfTheSourceEndsTheRunEarly(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		f.source.write(generateObjects("", 200))
+		var hasFailed atomic.Bool
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			if hasFailed.CompareAndSwap(false, isObjectRead(request)); hasFailed.Load() {
+				return newErrorResponse(http.StatusServiceUnavailable, "ServiceUnavailable")
+			}
+			return send()
+		}
+		if f.expectFailure("no request has succeeded"); len(f.events) > 4*f.options.Concurrency {
+			f.Fatalf("%d objects were tried", len(f.events))
+		}
+	})
+}
+
+func TestUploadThatCannotBeRecordedDoesNotStayOpen(t *testing.T) {
+	for _, method := range []string{http.MethodHead, http.MethodPost} {
+		runInDirection(t, betweenStores, func(f *fixture) {
+			f.source.store.PutObject("source", s3test.Object{Key: "s1/parts", Body: []byte("one part"), PartSizes: []int{8}})
+			f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+				if request.Method == method && strings.HasSuffix(request.URL.Path, "/parts") {
+					f.requireSuccess(os.RemoveAll(f.options.StateDirectory))
+				}
+				return send()
+			}
+			f.expectFailure("1 of the keys failed")
+			if uploadCount := f.destination.store.CountUploads(); uploadCount > 0 || !strings.Contains(fmt.Sprint(f.events), "record the upload") {
+				f.Fatalf("method=%s: actual uploadCount=%d and events %v", method, uploadCount, f.events)
+			}
+		})
+	}
+}
+
 func TestDamagedStateIsReplaced(t *testing.T) {
 	runInDirection(t, down, func(f *fixture) {
 		f.source.write(generateObjects("", 10))

@@ -176,6 +176,14 @@ func (p *pair) abortUploads(ctx context.Context) {
 	}
 }
 
+// probeSides reports whether both sides answer a listing.
+func (p *pair) probeSides(ctx context.Context) bool {
+	return !slices.ContainsFunc([]storage.Side{p.source, p.destination}, func(side storage.Side) bool {
+		_, err := side.FindListed(ctx, directory.OwnName+"-probe")
+		return err != nil && !errors.Is(err, storage.ErrNotFound)
+	})
+}
+
 // finish makes the destination and the state durable, whether or not the run has succeeded.
 func (p *pair) finish(ctx context.Context, hasWritten bool) error {
 	if p.options.Mode != Write {

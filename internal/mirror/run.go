@@ -58,6 +58,7 @@ type run struct {
 func newRun(opened *pair) *run {
 	options, hasDirectory := opened.options, opened.source.IsDirectory() || opened.destination.IsDirectory()
 	retrier := transfer.NewRetrier(options.Concurrency, options.RetryTimeout)
+	retrier.ProbeStores = opened.probeSides
 	return &run{
 		pair: opened, retrier: retrier, extras: new(sorted.Table), replacements: new(replacementGuard),
 		equality: equality{hasDirectory, options.ComparesHeaders && !hasDirectory, options.IgnoresExisting, opened.state.GetCreationTime()},

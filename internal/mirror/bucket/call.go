@@ -34,6 +34,8 @@ type call struct {
 	timeout     time.Duration
 	// createsOnly means that the request has no condition but the absence of its key.
 	createsOnly bool
+	// readsObject is set for a GET, a HEAD and a copy on the server.
+	readsObject bool
 	// bodyErr is the failure of the request's own body, which says nothing about the endpoint.
 	bodyErr atomic.Pointer[error]
 }
@@ -85,6 +87,8 @@ func (c *call) classify(err error) error {
 	c.bucket.location.Endpoints.RecordOutcome(c.parent, c.endpointIndex, err)
 	if class := getErrorClass(err); c.createsOnly && errors.Is(class, storage.ErrChanged) {
 		return storage.Classify(err, storage.ErrExists)
+	} else if c.readsObject && errors.Is(class, storage.ErrUnavailable) {
+		return storage.Classify(storage.Classify(err, class), storage.ErrUnreadable)
 	} else if class != nil {
 		return storage.Classify(err, class)
 	}

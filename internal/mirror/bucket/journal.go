@@ -1,14 +1,19 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shardwalk/internal/disk/drive"
 	"shardwalk/internal/s3/s3client"
 )
 
@@ -28,19 +33,26 @@ type uploadRecord struct {
 // SetJournal makes the bucket record its open uploads in root, for AbortRecordedUploads.
 func (b *Bucket) SetJournal(root *os.Root) { b.journal = root }
 
-// recordUpload adds a line to the file with this name, or to a new one, and returns the name. A failure only leaves the
-// upload to the store's expiry.
-func (b *Bucket) recordUpload(name, key, id string) string {
+// recordUpload durably adds a line to the file with this name, or to a new one, and returns the name.
+func (b *Bucket) recordUpload(name, key, id string) (string, error) {
 	if b.journal == nil {
-		return ""
+		return "", nil
 	}
-	if name == "" {
+	isNew := name == ""
+	if isNew {
 		name = "upload-" + rand.Text()
 	}
-	if file, err := b.journal.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666); err == nil {
-		_, _ = json.NewEncoder(file).Encode(uploadRecord{key, id, time.Now()}), file.Close()
+	file, err := b.journal.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	if err == nil {
+		err = cmp.Or(json.NewEncoder(file).Encode(uploadRecord{key, id, time.Now()}), file.Sync(), file.Close())
 	}
-	return name
+	if err == nil && isNew {
+		err = drive.SyncDirectory(vfs.Default, b.journal.Name())
+	}
+	if err != nil {
+		return name, fmt.Errorf("record the upload in the state %s: %w", b.journal.Name(), err)
+	}
+	return name, nil
 }
 
 func (b *Bucket) forgetUpload(name string) {

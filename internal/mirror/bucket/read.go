@@ -99,6 +99,7 @@ func setCondition(header http.Header, name string, object storage.Object) {
 // fetchInfo sends a HEAD, whose errors have no code.
 func (b *Bucket) fetchInfo(ctx context.Context, name string, request s3client.Request) (storage.Info, error) {
 	call := b.startCall(ctx, 0)
+	call.readsObject = true
 	response, err := call.client.Do(call.ctx, request)
 	if err != nil {
 		if err = call.finish(err); s3client.IsNotFound(err) {
@@ -175,6 +176,7 @@ func (b *Bucket) Open(ctx context.Context, object storage.Object, offset, length
 		expectedRange = fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, object.Size)
 	}
 	call := b.startCall(ctx, 0)
+	call.readsObject = true
 	response, err := call.client.Do(call.ctx, request) //nolint:bodyclose // responseBody closes it.
 	if err != nil {
 		return nil, storage.Info{}, call.finish(err)

@@ -25,6 +25,7 @@ func (c serverCopier) sendCopy(ctx context.Context, request s3client.Request, so
 	s3client.SetCopySource(request.Header, c.source.location.Bucket, c.source.location.Prefix+source.Name)
 	setCondition(request.Header, "X-Amz-Copy-Source-If-Match", source)
 	call := c.destination.startCall(ctx, size)
+	call.readsObject = true
 	etag, header, err := call.client.Write(call.ctx, request)
 	return etag, header, call.finish(err)
 }

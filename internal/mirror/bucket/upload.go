@@ -25,14 +25,21 @@ type upload struct {
 // BeginUpload implements storage.Destination.
 func (b *Bucket) BeginUpload(ctx context.Context, source storage.Info) (storage.Upload, error) {
 	key := b.location.Prefix + source.Name
-	journalName := b.recordUpload("", key, "")
+	journalName, err := b.recordUpload("", key, "")
+	if err != nil {
+		return nil, err
+	}
 	call := b.startCall(ctx, 0)
 	created, err := call.client.CreateUploadWithHeader(call.ctx, b.location.Bucket, key, getHeader(source))
-	if err != nil {
-		return nil, call.finish(err) // The upload may exist, so its record stays.
+	if err := call.finish(err); err != nil {
+		return nil, err // The upload may exist, so its record stays.
 	}
-	b.recordUpload(journalName, key, created.ID)
-	return &upload{Upload: created, bucket: b, source: source.Object, journalName: journalName, parts: map[int]s3client.Part{}}, call.finish(nil)
+	opened := &upload{Upload: created, bucket: b, source: source.Object, journalName: journalName, parts: map[int]s3client.Part{}}
+	if _, err := b.recordUpload(journalName, key, created.ID); err != nil {
+		opened.Abort(ctx)
+		return nil, err
+	}
+	return opened, nil
 }
 
 func (u *upload) WritePart(ctx context.Context, part storage.Part, body storage.Body) (*storage.Digest, error) {

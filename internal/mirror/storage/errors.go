@@ -23,6 +23,8 @@ var (
 	ErrSlowDown    = errors.New("the store is overloaded")
 	// ErrAmbiguousRefusal is an ErrUnavailable that may be an ErrSlowDown, because the response has no error code, as for a HEAD.
 	ErrAmbiguousRefusal = Classify(errors.New("the store is unavailable or overloaded"), ErrUnavailable)
+	// ErrUnreadable accompanies an ErrUnavailable of a request that reads an object. That object alone may be the cause.
+	ErrUnreadable = errors.New("the object cannot be read")
 	// ErrCorrupt means that content does not match its digest.
 	ErrCorrupt = errors.New("the content is corrupt")
 	ErrNoSpace = errors.New("the destination is full")

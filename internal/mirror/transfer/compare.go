@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"mime"
 	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"shardwalk/internal/mirror/storage"
+	"shardwalk/internal/s3api"
 )
 
 // Comparison is the result of comparing two objects.
@@ -46,8 +49,35 @@ func (c *Copier) compareHeaders(ctx context.Context, source, destination storage
 	}
 	destinationInfo, err := Fetch(ctx, c.retrier, func() (storage.Info, error) { return c.destination.Stat(ctx, destination.Name) })
 	isEqual := strings.EqualFold(sourceInfo.ETag, source.ETag) && strings.EqualFold(destinationInfo.ETag, destination.ETag) &&
-		maps.EqualFunc(removeDefaults(sourceInfo.Header), removeDefaults(destinationInfo.Header), slices.Equal)
+		maps.EqualFunc(normalizeHeader(sourceInfo.Header), normalizeHeader(destinationInfo.Header), slices.Equal)
 	return Comparison{isEqual, sourceInfo.IsSettled}, err
+}
+
+// normalizeHeader removes the differences between the forms in which stores return one stored header.
+func normalizeHeader(header http.Header) http.Header {
+	for name, values := range removeDefaults(header) {
+		value, isUserMetadata := strings.Join(values, ","), strings.HasPrefix(name, "X-Amz-Meta-")
+		if isUserMetadata {
+			value = decodeMetadataValue(value)
+		} else if name == "Content-Encoding" {
+			value = s3api.RemoveChunkedEncoding(value)
+		}
+		if header[name] = []string{value}; value == "" && !isUserMetadata {
+			delete(header, name)
+		}
+	}
+	return header
+}
+
+// decodeMetadataValue takes RFC 2047, or raw bytes in UTF-8 or else in ISO 8859-1.
+func decodeMetadataValue(value string) string {
+	if !utf8.ValidString(value) {
+		value = mime.BEncoding.Encode("ISO-8859-1", value)
+	}
+	if decoded, err := new(mime.WordDecoder).DecodeHeader(value); err == nil {
+		return decoded
+	}
+	return value
 }
 
 // removeDefaults removes the content types that stores return for an object without one.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shardwalk/internal/mirror/storage"
@@ -23,6 +24,7 @@ const (
 	minOutageFailureCount = 4
 	// overloadedConcurrency is the lowest limit to which SlowDown leads.
 	overloadedConcurrency = 2
+	probeInterval         = time.Second
 )
 
 // ErrOutage means that nothing at all has succeeded for the retry timeout, whatever its key, so the sync should end.
@@ -31,8 +33,13 @@ var ErrOutage = errors.New("no request has succeeded for a long time")
 // Retrier limits the operations in progress and repeats those that fail. SlowDown halves the limit, and each round
 // of successes raises it by one. It is safe for concurrent use.
 type Retrier struct {
+	// ProbeStores, if set, reports whether both sides answer a request that reads no object.
+	ProbeStores func(context.Context) bool
+
 	maxLimit int
 	timeout  time.Duration
+	// unreadableCount counts the operations that have failed with ErrUnreadable while the stores answered.
+	unreadableCount atomic.Int64
 
 	mutex   sync.Mutex // guards the fields below
 	hasSlot sync.Cond
@@ -42,6 +49,11 @@ type Retrier struct {
 	succeededAt                time.Time
 	// failureCount counts the operations that have failed after the timeout since succeededAt.
 	failureCount int
+
+	// probeMutex guards probedAt, the time of the last probe, and areStoresAnswering its result.
+	probeMutex         sync.Mutex
+	probedAt           time.Time
+	areStoresAnswering bool
 }
 
 // NewRetrier returns a retrier that waits up to timeout for an unavailable store.
@@ -76,7 +88,7 @@ func (r *Retrier) Do(ctx context.Context, operation func() error) error {
 		delay := min(minRetryDelay<<min(attemptCount-1, maxTransientAttempts), maxRetryDelay)
 		delay -= rand.N(delay / 2)
 		// Only the first ambiguous refusals count, so that a key that is always unavailable does not slow the others for good.
-		if isOverloaded || attemptCount <= maxTransientAttempts && errors.Is(err, storage.ErrAmbiguousRefusal) {
+		if isOverloaded || attemptCount <= maxTransientAttempts && errors.Is(err, storage.ErrAmbiguousRefusal) && !r.hasManyUnreadableObjects() {
 			// The slot stays taken, so that no other operation replaces the refused one at once.
 			r.decreaseLimit(decreaseCount)
 			timing.Sleep(ctx, delay)
@@ -87,6 +99,10 @@ func (r *Retrier) Do(ctx context.Context, operation func() error) error {
 		// Under a low limit, a few refusals and the waits for their slots would pass for an unavailable key.
 		if errors.Is(err, storage.ErrAmbiguousRefusal) && time.Since(succeededAt) < r.timeout {
 			failedTime -= slotWaitTime
+		}
+		// An incremental run has tasks only for the objects that keep failing, and would wait for each of them.
+		if errors.Is(err, storage.ErrUnreadable) && attemptCount >= minUnavailableAttempts && (failedTime >= r.timeout || r.hasManyUnreadableObjects()) && r.recordUnreadable(ctx) {
+			return err
 		}
 		if isUnavailable && attemptCount >= minUnavailableAttempts && failedTime >= r.timeout {
 			if time.Since(succeededAt) >= r.timeout && (isOverloaded || r.recordFailure()) {
@@ -141,6 +157,28 @@ func (r *Retrier) recordFailure() (isOutage bool) {
 	defer r.mutex.Unlock()
 	r.failureCount++
 	return r.failureCount > max(r.maxLimit, minOutageFailureCount)
+}
+
+// recordUnreadable reports whether the stores answer, so that an ErrUnreadable is the failure of its object and no outage.
+func (r *Retrier) recordUnreadable(ctx context.Context) bool {
+	r.probeMutex.Lock()
+	defer r.probeMutex.Unlock()
+	if r.ProbeStores != nil && time.Since(r.probedAt) >= probeInterval {
+		r.areStoresAnswering = r.ProbeStores(ctx)
+		r.probedAt = time.Now()
+	}
+	if r.areStoresAnswering {
+		r.unreadableCount.Add(1)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.succeededAt = time.Now()
+	}
+	return r.areStoresAnswering
+}
+
+// hasManyUnreadableObjects ends the waits for further ones. The run has failed by then.
+func (r *Retrier) hasManyUnreadableObjects() bool {
+	return r.unreadableCount.Load() >= int64(max(r.maxLimit, minOutageFailureCount))
 }
 
 func (r *Retrier) decreaseLimit(decreaseCountAtStart int) {
