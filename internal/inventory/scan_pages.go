@@ -75,9 +75,22 @@ func scanPages[Value any](ctx context.Context, source *Source, startAfter string
 	}
 	ranges = slices.DeleteFunc(ranges, func(keys KeyRange) bool { return keys.LastKey != "" && keys.LastKey <= startAfter })
 	ranges[0].StartAfter = startAfter
-	return scanRanges(ctx, source, ranges, source.Concurrency, func(ctx context.Context, rangeIndex int, keys KeyRange, deliver func(convertedRun[Value])) error {
-		return source.listRange(ctx, rangeIndex, keys, func(entries entrySequence) { deliver(convert(entries)) })
-	}, consume)
+	isWhole, hasDelivered := len(ranges) == 1 && ranges[0].LastKey == "", false
+	scanWith := func(listRange func(context.Context, int, KeyRange, func(entrySequence)) error) error {
+		return scanRanges(ctx, source, ranges, source.Concurrency, func(ctx context.Context, rangeIndex int, keys KeyRange, deliver func(convertedRun[Value])) error {
+			return listRange(ctx, rangeIndex, keys, func(entries entrySequence) {
+				if deliver(convert(entries)); isWhole {
+					hasDelivered = true
+				}
+			})
+		}, consume)
+	}
+	if !isWhole || !source.SortsPages {
+		if err := scanWith(source.listRange); !isWhole || hasDelivered || !errors.Is(err, ErrUnordered) {
+			return err
+		}
+	}
+	return scanWith(source.listAndSort)
 }
 
 // rangeLister calls deliver with the pages of one range, in order.
@@ -134,11 +147,7 @@ func (s *Source) listRange(ctx context.Context, rangeIndex int, keys KeyRange, d
 	// request.StartAfter is always the last key received, so the range can continue without its token.
 	request := s3client.ListRequest{Bucket: s.Bucket, Prefix: s.Prefix, StartAfter: keys.StartAfter, EncodeURL: true, Gzip: s.Gzip}
 	for endpointIndex := rangeIndex; ; {
-		var page *s3client.ListPage
-		last := s.Endpoints.Send(ctx, endpointIndex, func(ctx context.Context, client *s3client.Client) (err error) {
-			page, err = client.ListObjects(ctx, request)
-			return err
-		}, s3client.IsTransient, func(s3client.Attempt) {})
+		page, last := s.fetchPage(ctx, endpointIndex, request)
 		if request.ContinuationToken != "" && s3client.GetStatusCode(last.Err) == http.StatusBadRequest {
 			request.ContinuationToken = "" // It expires if the output blocks for long.
 			continue
@@ -164,19 +173,38 @@ func (s *Source) listRange(ctx context.Context, rangeIndex int, keys KeyRange, d
 	}
 }
 
+func (s *Source) fetchPage(ctx context.Context, endpointIndex int, request s3client.ListRequest) (page *s3client.ListPage, last s3client.Attempt) {
+	last = s.Endpoints.Send(ctx, endpointIndex, func(ctx context.Context, client *s3client.Client) (err error) {
+		page, err = client.ListObjects(ctx, request)
+		return err
+	}, s3client.IsTransient, func(s3client.Attempt) {})
+	return page, last
+}
+
 // parseEntries refuses a page that would make the manifest unordered or repeat a key.
 func parseEntries(objects []s3client.ListEntry, request s3client.ListRequest) ([]*Entry, error) {
 	previousKey, prefix := []byte(request.StartAfter), []byte(request.Prefix)
 	entries := make([]*Entry, len(objects))
 	for index, object := range objects {
-		if bytes.Compare(object.Key, previousKey) <= 0 || !bytes.HasPrefix(object.Key, prefix) {
-			return nil, fmt.Errorf("the store returned key %q after %q, out of order or outside the prefix", object.Key, previousKey)
+		if bytes.Compare(object.Key, previousKey) <= 0 {
+			return nil, fmt.Errorf("the store returned key %q after %q: %w", object.Key, previousKey, ErrUnordered)
 		}
-		modified, err := object.ParseLastModified()
+		entry, err := parseEntry(object, prefix)
 		if err != nil {
-			return nil, fmt.Errorf("the store returned key %q with the invalid time %q", object.Key, object.LastModified)
+			return nil, err
 		}
-		entries[index], previousKey = &Entry{object.Key, object.ETag, object.Size, modified.UnixMilli()}, object.Key
+		entries[index], previousKey = entry, object.Key
 	}
 	return entries, nil
+}
+
+func parseEntry(object s3client.ListEntry, prefix []byte) (*Entry, error) {
+	if !bytes.HasPrefix(object.Key, prefix) {
+		return nil, fmt.Errorf("the store returned key %q, which is outside the prefix", object.Key)
+	}
+	modified, err := object.ParseLastModified()
+	if err != nil {
+		return nil, fmt.Errorf("the store returned key %q with the invalid time %q", object.Key, object.LastModified)
+	}
+	return &Entry{object.Key, object.ETag, object.Size, modified.UnixMilli()}, nil
 }

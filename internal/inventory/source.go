@@ -45,6 +45,8 @@ type Source struct {
 	// Gzip accepts compressed pages. It is off because it costs CPU at both ends. Turn it on
 	// if the network limits the client (journal/measurements/full-rig.md).
 	Gzip bool
+	// SortsPages lists a store without split points whole, into TMPDIR, before it delivers a key. Set it after ErrUnordered.
+	SortsPages bool
 	// OnProgress, if set, is called after each page or block, from one goroutine.
 	OnProgress func(Progress)
 	// TracksChanges makes a scan follow the writes during it, for GetPassEnd.

@@ -196,9 +196,16 @@ func TestGzipIsAcceptedOnlyOnRequest(t *testing.T) {
 	fixture.requireExactManifest(t, Text)
 }
 
-func TestUnorderedListingIsAnError(t *testing.T) {
+func TestUnorderedListingIsSortedOrIsAnError(t *testing.T) {
 	fixture := newFixture(t)
 	fixture.store.SetHooks(s3test.Hooks{ChangePage: func(page *s3test.Page) { slices.Reverse(page.Objects[:2]) }})
+	fixture.requireExactManifest(t, Text)
+
+	fixture.store.SetHooks(s3test.Hooks{ChangePage: func(page *s3test.Page) {
+		if page.Objects[0].Key > "d1" { // Earlier pages have been written.
+			slices.Reverse(page.Objects[:2])
+		}
+	}})
 	if _, err := Write(t.Context(), fixture.source, Text, new(bytes.Buffer)); err == nil || !strings.Contains(err.Error(), "out of order") {
 		t.Fatalf("expected an error about the order, actual %v", err)
 	}

@@ -69,7 +69,11 @@ func (r *run) confirmCopies(ctx context.Context, copies *sorted.Table, copyCount
 	if copyCount > max(r.initialDestinationCount, 10*keysPerPage)/keysPerPage {
 		var unlisted sorted.Table
 		defer unlisted.Close()
-		if err := r.findUnlistedCopies(ctx, copies, &unlisted); err != nil {
+		err := r.listInAnyOrder(func() error {
+			unlisted.Close()
+			return r.findUnlistedCopies(ctx, copies, &unlisted)
+		})
+		if err != nil {
 			return fmt.Errorf("confirm the copies: %w", err)
 		}
 		copies = &unlisted

@@ -3,12 +3,14 @@ package mirror
 import (
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/s3/s3client/s3test"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // cleanKeys makes the destination treat keys as paths, as MinIO does with a leading slash.
@@ -136,5 +138,40 @@ func TestPrefixWithoutObjectsGivesAWarning(t *testing.T) {
 		f.source.write(contents{"a": "1"})
 		f.sync()
 		f.expectEvents(Warned)
+	})
+}
+
+// listInDirectoryOrder makes the store list "reads/1" before "reads.txt", in the page that has both.
+func (s *testSide) listInDirectoryOrder() {
+	s.store.SetHooks(s3test.Hooks{HasClock: true, ChangePage: func(page *s3test.Page) {
+		slices.SortFunc(page.Objects, func(first, second s3test.Object) int {
+			return slices.Compare(strings.Split(first.Key, "/"), strings.Split(second.Key, "/"))
+		})
+	}})
+}
+
+func TestStoreThatListsInDirectoryOrderIsBackedUpAndRestored(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, otherCount := range []int{0, 1500} { // The second has its first inversion after a page has been delivered.
+		runInDirection(t, betweenStores, func(f *fixture) {
+			f.source.write(generateObjects("", otherCount))
+			f.source.write(contents{"reads/1": "1", "reads.txt": "2"})
+			f.destination.listInDirectoryOrder()
+			f.options.Deletes = true
+			f.sync()
+			f.expectIdleSync()
+			original := f.source
+			f.source, f.destination = f.destination, f.newSide("source", false)
+			f.sync()
+			f.destination.expect(original.read())
+		})
+	}
+}
+
+func TestUnorderedListingThatRepeatsAKeyFails(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		f.source.write(contents{"a": "1", "b": "2"})
+		f.source.store.SetHooks(s3test.Hooks{ChangePage: func(page *s3test.Page) { page.Objects[len(page.Objects)-1] = page.Objects[0] }})
+		f.expectFailure("repeated 1 of them")
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"shardwalk/internal/inventory"
 	"shardwalk/internal/mirror/bucket"
 	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/state"
@@ -174,6 +175,19 @@ func (p *pair) abortUploads(ctx context.Context) {
 			p.warn(fmt.Errorf("an incomplete multipart upload remains in %s: %w", destination, err))
 		}
 	}
+}
+
+// listInAnyOrder repeats list with sorted listings if a store turns out to have another order than S3.
+func (p *pair) listInAnyOrder(list func() error) error {
+	if err := list(); !errors.Is(err, inventory.ErrUnordered) {
+		return err
+	}
+	for _, side := range []storage.Side{p.source, p.destination} {
+		if side, isBucket := side.(*bucket.Bucket); isBucket {
+			side.SortListings()
+		}
+	}
+	return list()
 }
 
 // probeSides reports whether both sides answer a listing.

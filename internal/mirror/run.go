@@ -154,7 +154,14 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	current := new(plan)
 	defer current.tasks.Close()
 	defer current.changeTasks.Close()
-	if err := r.buildPlan(ctx, current); err != nil {
+	failedCount, plannedCount := r.summary.FailedCount, r.options.Progress.PlannedCount.Load()
+	err := r.listInAnyOrder(func() error {
+		current.tasks.Close()
+		*current, r.summary.FailedCount = plan{}, failedCount
+		r.options.Progress.PlannedCount.Store(plannedCount)
+		return r.buildPlan(ctx, current)
+	})
+	if err != nil {
 		return nil, err
 	}
 	if err := r.checkSourceRecovery(ctx); err != nil {

@@ -96,6 +96,9 @@ func (b *Bucket) sharesEndpoint(other *Bucket) bool {
 
 type listing struct{ *inventory.Source }
 
+// SortListings makes later listings accept a store that has given inventory.ErrUnordered.
+func (b *Bucket) SortListings() { b.location.SortsPages = true }
+
 // NewListing implements storage.Side.
 func (b *Bucket) NewListing(tracksChanges bool) storage.Listing {
 	source := b.location
