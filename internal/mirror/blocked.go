@@ -76,6 +76,9 @@ func (b *blockedCopies) drain(take func(*pendingCopy)) error {
 			Object:   storage.Object{Name: source.object.Name, Size: source.object.Size},
 			StagedID: stagedID, Replaces: source.action == actionReplace, Err: errors.New(message),
 		}
+		if stagedID == 0 { // It is a directory, which may be a marker.
+			written.ETag = source.object.ETag
+		}
 		take(&pendingCopy{source, transfer.Result{Written: written, IsSettled: isSettled}})
 		return nil
 	})

@@ -27,6 +27,8 @@ func (e equality) selectAction(name []byte, source, destination *inventory.Entry
 	switch {
 	case destination == nil:
 		return actionAdd
+	case e.hasDirectory && source.Size == 0 && string(destination.ETag) == storage.ETagOfPlainDirectory && storage.IsMarkerETag(string(source.ETag)):
+		return actionAdd
 	case e.ignoresExisting || e.hasDirectory && isDirectoryName(name) && source.Size == 0 && destination.Size <= 0:
 		return actionNone
 	case source.Size != destination.Size:

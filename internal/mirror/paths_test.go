@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -126,8 +127,42 @@ func TestStateOfASubdirectoryIsNeitherCopiedNorDeleted(t *testing.T) {
 	})
 }
 
+// plainSystem has no extended attributes.
+type plainSystem struct{ directory.System }
+
+func (plainSystem) GetAttribute(int, string) (bool, error) { return false, unix.ENOTSUP }
+
+func (plainSystem) SetAttribute(int, string, bool) error { return unix.ENOTSUP }
+
+func TestRestoreHasTheMarkersOfDirectoriesWithEntries(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		if err := unix.Setxattr(f.destination.path, "user.test", []byte("1"), 0); err != nil || runtime.GOOS != "linux" {
+			f.Skip("no extended attributes: ", err)
+		}
+		original, backup := f.source, f.destination
+		expectRestore := func() {
+			f.Helper()
+			for _, f.destination = range []*testSide{backup, f.newSide("second", true), f.newSide("destination", false)} {
+				f.sync()
+				f.expectIdleSync()
+				f.source = f.destination
+			}
+			f.destination.expect(original.read())
+			f.source = original
+		}
+		f.options.Deletes = true
+		backup.write(contents{"old/a": "1"})
+		original.write(contents{"empty/": "", "marked/": "", "marked/a": "1", "plain/a": "1", "old/": "", "old/a": "1", "gone/": "", "gone/d/": "", "gone/d/a": "1"})
+		expectRestore()
+		original.remove("marked/", "gone/", "gone/d/", "gone/d/a")
+		original.write(contents{"empty/a": "1"})
+		expectRestore()
+	})
+}
+
 func TestDirectoryMarkersSurviveARoundTrip(t *testing.T) {
 	runInDirection(t, down, func(f *fixture) {
+		f.options.System = plainSystem{f.options.System}
 		objects := contents{"": "", "empty/": "", "marked/": "", "marked/a": "1", "plain/a": "1", "top": "1"}
 		f.source.write(objects)
 		f.options.Deletes = true

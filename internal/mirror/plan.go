@@ -203,7 +203,7 @@ func (p *planner) visitExtra(name []byte, destination *inventory.Entry) error {
 	switch {
 	case destination.Size == storage.SizeOfParent || !p.isDeletable(name):
 		return nil
-	case p.destination.IsDirectory() && isDirectoryName(name):
+	case p.destination.IsDirectory() && isDirectoryName(name) && string(destination.ETag) != storage.ETagOfMarker:
 		p.emptyDirectory = bytes.Clone(name)
 		return nil
 	}

@@ -35,6 +35,9 @@ func (d *Directory) Publish(copies []*storage.Written) error {
 			openName = parentName
 		}
 		if written.StagedID == 0 { // It is a directory.
+			if written.Err == nil && storage.IsMarkerETag(written.ETag) {
+				written.Err = d.setMarker(parent, written.Name)
+			}
 			continue
 		}
 		if written.Err == nil {
@@ -136,7 +139,9 @@ func (d *Directory) Delete(_ context.Context, name string) error {
 		flags = unix.AT_REMOVEDIR
 	}
 	remove := func(parent int, base string) error {
-		if err := d.system.Unlink(parent, base, flags); err != nil || !d.syncsEachFile {
+		if err := d.system.Unlink(parent, base, flags); errors.Is(err, fs.ErrExist) {
+			return d.removeMarker(parent, base, err)
+		} else if err != nil || !d.syncsEachFile {
 			return err
 		}
 		return ignoreUnsupportedSync(d.system.SyncFile(parent))

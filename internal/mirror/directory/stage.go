@@ -105,7 +105,7 @@ func (d *Directory) BeginUpload(_ context.Context, source storage.Info) (_ stora
 // Put implements storage.Destination.
 func (d *Directory) Put(ctx context.Context, source storage.Info, body storage.Body) (written storage.Written, err error) {
 	if strings.HasSuffix(source.Name, "/") {
-		return storage.Written{Object: storage.Object{Name: source.Name}}, nil
+		return storage.Written{Object: storage.Object{Name: source.Name, ETag: source.ETag}}, nil
 	}
 	file, err := d.BeginUpload(ctx, source)
 	if err != nil {

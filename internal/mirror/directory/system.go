@@ -23,6 +23,9 @@ type System interface {
 	MakeDirectory(directory int, name string, mode uint32) error
 	Rename(oldDirectory int, oldName string, newDirectory int, newName string) error
 	Unlink(directory int, name string, flags int) error
+	// GetAttribute reports whether a directory has an extended attribute, and SetAttribute adds or removes it.
+	GetAttribute(descriptor int, name string) (isSet bool, err error)
+	SetAttribute(descriptor int, name string, isSet bool) error
 	// IsLocal reports whether the file system of descriptor is known to stamp every change of a directory with this machine's clock.
 	IsLocal(descriptor int) bool
 	// SyncAll makes the whole file system of descriptor durable.

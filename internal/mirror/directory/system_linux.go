@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"errors"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -37,4 +38,24 @@ func (k kernel) FlushWrites(descriptor int) bool {
 	default: // A stacked file system passes only an fsync to the file that has the pages.
 		return ignoreUnsupportedSync(k.SyncFile(descriptor)) == nil
 	}
+}
+
+func (kernel) GetAttribute(descriptor int, name string) (bool, error) {
+	err := retryInterrupted(func() error {
+		_, err := unix.Fgetxattr(descriptor, name, nil)
+		return err
+	})
+	if errors.Is(err, unix.ENODATA) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (kernel) SetAttribute(descriptor int, name string, isSet bool) error {
+	return retryInterrupted(func() error {
+		if isSet {
+			return unix.Fsetxattr(descriptor, name, []byte("1"), 0)
+		}
+		return unix.Fremovexattr(descriptor, name)
+	})
 }

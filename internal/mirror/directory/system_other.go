@@ -11,3 +11,7 @@ func (kernel) IsLocal(int) bool { return false }
 func (k kernel) FlushWrites(descriptor int) bool {
 	return ignoreUnsupportedSync(k.SyncFile(descriptor)) == nil
 }
+
+func (kernel) GetAttribute(int, string) (bool, error) { return false, unix.ENOTSUP }
+
+func (kernel) SetAttribute(int, string, bool) error { return unix.ENOTSUP }

@@ -153,7 +153,11 @@ func (w *walk) walkDirectory(ctx context.Context, parent int, base, name string)
 		w.emitEntry(name, storage.SizeOfUnreadable, w.wrapError("list", name, err).Error())
 		return nil
 	case name != "":
-		w.emitEntry(name, size, "")
+		etag := w.getDirectoryETag(int(file.Fd()))
+		if etag == storage.ETagOfMarker {
+			size = 0
+		}
+		w.emitEntry(name, size, etag)
 	}
 	defer func() { w.ordered <- &statBatch{finishedParent: file} }()
 	if err := cmp.Or(tableErr, context.Cause(ctx), w.checkNotPeer(int(file.Fd()), name, hasOwnName)); err != nil {

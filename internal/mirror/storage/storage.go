@@ -27,6 +27,17 @@ const (
 	SizeOfDirectoryLink
 )
 
+// These are the ETags of a directory in a listing. It is empty if the file system cannot keep the difference.
+const (
+	// ETagOfMarker says that the directory is the copy of an object whose key ends in a slash. It is an object even if it has entries.
+	ETagOfMarker = "marker"
+	// ETagOfPlainDirectory is that of any other.
+	ETagOfPlainDirectory = "directory"
+)
+
+// IsMarkerETag takes the ETag of an object or a directory whose name ends in a slash.
+func IsMarkerETag(etag string) bool { return etag != "" && etag != ETagOfPlainDirectory }
+
 // Object identifies one version of an object or file.
 type Object struct {
 	// Name is relative to the side's prefix or directory.
@@ -142,7 +153,7 @@ type Destination interface {
 	Discard(blocked Written)
 	// Sync makes everything that was published or deleted durable.
 	Sync() error
-	// Delete succeeds for an absent name, and fails with ErrChanged for a directory that has entries.
+	// Delete succeeds for an absent name, and fails with ErrChanged for a directory that has entries and is no marker.
 	Delete(ctx context.Context, name string) error
 }
 
