@@ -122,7 +122,11 @@ func (o *syncOutput) formatSummary(summary *mirror.Summary) string {
 			parts = append(parts, humanize.Comma(remark.count)+" "+remark.label)
 		}
 	}
-	return fmt.Sprintf("%s, in %.1f s", strings.Join(parts, ", "), time.Since(o.startTime).Seconds())
+	text := fmt.Sprintf("%s, in %.1f s", strings.Join(parts, ", "), time.Since(o.startTime).Seconds())
+	if summary.InexactReason != "" {
+		text += "; the listing of the source is not exact: " + summary.InexactReason
+	}
+	return text
 }
 
 // finish prints the summary, if there is one, and returns the error of the command.
