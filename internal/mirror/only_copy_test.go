@@ -72,6 +72,33 @@ func TestSkippedFileKeepsItsFormerName(t *testing.T) {
 	})
 }
 
+func TestRotatedFileThatStillGrowsKeepsItsFormerName(t *testing.T) {
+	for _, backup := range []contents{{}, {"log.1": "older"}} {
+		runInDirections(t, []string{up, local}, func(f *fixture) {
+			start, unrelated := generateContent(startBytes, 0), generateContent(startBytes, 1)
+			content, isGrowing := start+"more", true
+			f.destination.write(backup)
+			f.destination.write(contents{"log": start, "unrelated": unrelated})
+			f.source.write(contents{"log": "new", "log.1": content, "unrelated": "new"})
+			f.options.Concurrency = 1
+			f.interceptSourceReads(func(base string) error {
+				if base == "log.1" && isGrowing {
+					content += "."
+					f.source.write(contents{"log.1": content})
+				}
+				return nil
+			})
+			f.expectFailure("1 of the keys failed")
+			f.expectEvents(Failed, "log")
+			f.expectEvents(Replaced, "unrelated")
+			f.expectContent(start)
+			isGrowing = false
+			f.sync()
+			f.destination.expect(f.source.read())
+		})
+	}
+}
+
 func TestFileWhoseChangeTimeAloneKeepsChangingFails(t *testing.T) {
 	runInDirections(t, []string{up, local}, func(f *fixture) {
 		f.source.write(contents{"reads": "1"})

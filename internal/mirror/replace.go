@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/zeebo/xxh3"
+
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
 )
@@ -21,9 +23,10 @@ var errOnlyCopy = errors.New("not replaced, because it may be the only copy of a
 type replacementGuard struct {
 	// pending has the objects of the current round, or is nil if that has no order.
 	pending *contentSet
-	// uncopied has the objects that have vanished or failed, and copiedDigests those that are published.
-	uncopied      contentSet
-	copiedDigests numberSet
+	// uncopied has the objects that have vanished or failed, and copiedDigests and copiedNames those that are published.
+	uncopied                   contentSet
+	copiedDigests, copiedNames numberSet
+	growingFiles               []growingFile
 	// isFinal means that no listing follows.
 	isFinal bool
 
@@ -35,6 +38,7 @@ type replacementGuard struct {
 }
 
 func (g *replacementGuard) noteCopied(object storage.Object) {
+	g.copiedNames.add(xxh3.HashString(object.Name))
 	if digest := parseDigest(object.ETag); digest != nil {
 		g.copiedDigests.add(shortenDigest(*digest))
 	}
@@ -51,7 +55,9 @@ func (r *run) applyInRounds(ctx context.Context, iterate func() sorted.Iterator)
 			guard.pending = new(contentSet)
 			err := sorted.Visit(iterate(), func(name, encoded []byte) error {
 				if next := decodeTask(name, encoded); next.action != actionDelete {
-					guard.pending.add(next.object, r.source)
+					if guard.pending.add(next.object, r.source); roundCount == 1 && !guard.isFinal {
+						r.noteIfGrowing(next.object)
+					}
 				}
 				taskCount++
 				return nil
@@ -101,12 +107,18 @@ func (r *run) admitReplacement(ctx context.Context, next task) (bool, error) {
 	if match == matchDigest && guard.copiedDigests.contains(shortenDigest(*findDigest())) {
 		match = matchNone
 	}
+	isPending := guard.pending != nil && guard.pending.matchContent(old.Size, findDigest) > matchUnproven
+	for _, file := range r.findGrownFiles(ctx, old) {
+		if isPending = isPending || guard.pending != nil && guard.pending.sizes.contains(uint64(file.Size)); guard.uncopied.sizes.contains(uint64(file.Size)) {
+			match = matchDigest
+		}
+	}
 	// Where all objects have one size, that is no evidence, and would stop every replacement from a busy source.
 	if guard.isFinal && (match == matchDigest || match == matchSize && old.Size != next.object.Size) {
 		return false, errOnlyCopy
 	}
 	needsListing := match != matchNone && !guard.isFinal
-	if !needsListing && (guard.pending == nil || guard.pending.matchContent(old.Size, findDigest) <= matchUnproven) {
+	if !needsListing && !isPending {
 		return true, nil
 	}
 	r.update(func() error {

@@ -119,6 +119,21 @@ func (d *Directory) Open(ctx context.Context, object storage.Object, offset, len
 	return reader, info, nil
 }
 
+// ReadStart fills buffer from the start of a file, whatever its version.
+func (d *Directory) ReadStart(name string, buffer []byte) error {
+	return d.withParent("read", name, func(parent int, base string) error {
+		descriptor, err := d.system.Open(parent, base, unix.O_RDONLY|unix.O_NONBLOCK, 0)
+		if err != nil {
+			return err
+		}
+		byteCount, err := d.system.ReadAt(descriptor, buffer, 0)
+		if err == nil && byteCount < len(buffer) {
+			err = io.ErrUnexpectedEOF
+		}
+		return cmp.Or(err, d.system.Close(descriptor))
+	})
+}
+
 // settleFile reports whether every write that a read from now on may miss gives the file another ETag. A recent change
 // may be a write in progress, for which FlushWrites would wait, or which it cannot detect, as with direct I/O.
 func (d *Directory) settleFile(descriptor int, stat *unix.Stat_t) bool {
