@@ -32,6 +32,8 @@ type call struct {
 	cancel      context.CancelCauseFunc
 	timer       *time.Timer
 	timeout     time.Duration
+	// stopChecks is the result of CheckIfSlow.
+	stopChecks func() bool
 	// createsOnly means that the request has no condition but the absence of its key.
 	createsOnly bool
 	// readsObject is set for a GET, a HEAD and a copy on the server.
@@ -62,6 +64,7 @@ func (b *Bucket) startCall(ctx context.Context, serverBytes int64) *call {
 		timeout: b.location.Endpoints.AttemptTimeout + time.Duration(serverBytes/minServerBytesPerSecond)*time.Second,
 	}
 	started.ctx, started.cancel = context.WithCancelCause(ctx)
+	started.stopChecks = b.location.Endpoints.CheckIfSlow(index)
 	started.timer = time.AfterFunc(started.timeout, func() { started.cancel(errTimeout) })
 	return started
 }
@@ -69,6 +72,7 @@ func (b *Bucket) startCall(ctx context.Context, serverBytes int64) *call {
 // finish returns err with its class.
 func (c *call) finish(err error) error {
 	c.timer.Stop()
+	c.stopChecks()
 	c.cancel(nil)
 	c.bucket.activeCounts[c.endpointIndex].Add(-1)
 	return c.classify(err)
