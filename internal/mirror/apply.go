@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/state"
 	"shardwalk/internal/mirror/storage"
@@ -150,9 +151,16 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 		case versionCount == maxVersionCount:
 			return fmt.Errorf("the source lists the object, but does not return it: %w", copyErr)
 		}
+		// The vanished version may have been renamed, and the destination's object may be its copy.
+		mayBeRotated := next.action == actionReplace && (!r.source.IsDirectory() || !directory.IsWrittenInPlace(next.object, current))
 		if next.object = current; r.destination.CheckName(current.Name, current.Size) != nil {
 			r.skipObject(next, current, false)
 			return nil
+		} else if !mayBeRotated {
+			continue
+		}
+		if isAdmitted, err := r.admitReplacement(ctx, next); !isAdmitted {
+			return err
 		}
 	}
 }

@@ -142,6 +142,25 @@ func TestRotationDuringARunKeepsEveryGeneration(t *testing.T) {
 	}
 }
 
+func TestRotationBetweenTheListingAndTheComparisonKeepsTheFile(t *testing.T) {
+	runInDirections(t, []string{up, local}, func(f *fixture) {
+		f.destination.write(contents{"latest": "first"})
+		f.source.write(contents{"latest": "first"})
+		var rotate sync.Once
+		f.interceptSourceReads(func(base string) error {
+			if base == "latest" {
+				rotate.Do(func() {
+					f.requireSuccess(os.Rename(f.source.path+"/latest", f.source.path+"/old"))
+					f.source.write(contents{"latest": "the second"})
+				})
+			}
+			return nil
+		})
+		f.sync()
+		f.destination.expect(f.source.read())
+	})
+}
+
 func TestOnlyCopyIsNotReplacedWhileItsNewNameCannotBeCopied(t *testing.T) {
 	for _, isRenamed := range []bool{false, true} {
 		runInDirections(t, copyingDirections, func(f *fixture) {

@@ -39,6 +39,12 @@ func appendETag(etag []byte, stat *unix.Stat_t) []byte {
 	return strconv.AppendInt(append(etag, '.'), stat.Mtim.Nano(), base)
 }
 
+// IsWrittenInPlace reports whether two versions of a name are one file, which has not been truncated in between.
+func IsWrittenInPlace(earlier, later storage.Object) bool {
+	inode, _, _ := strings.Cut(earlier.ETag, ".")
+	return strings.HasPrefix(later.ETag, inode+".") && later.Size >= earlier.Size
+}
+
 func describeFile(name string, stat *unix.Stat_t) storage.Info {
 	if !hasType(stat, unix.S_IFREG) {
 		return storage.Info{Object: storage.Object{Name: name, Size: storage.SizeOfSpecialFile}}
