@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -67,6 +68,8 @@ type segmentedWrite struct {
 	unprepared layout.DiskMask
 	// isLinkOnly makes the write fail with errNeedsReencode where it would encode a segment again.
 	isLinkOnly bool
+	// superseded discards the prepare of each attempt that has re-encoded instead of committing.
+	superseded map[record.WriteID]func()
 }
 
 // commitBody streams source as the only segment, unless an earlier call has done so, and commits it.
@@ -122,12 +125,24 @@ func (w *segmentedWrite) streamBody(ctx context.Context, write *quorum.Write, so
 
 // commit commits the segments, starting with write, and once more after a transient failure.
 func (w *segmentedWrite) commit(ctx context.Context, write *quorum.Write) (err error) {
+	defer func() { w.discardSuperseded(err == nil) }()
 	for {
 		if write, err = w.tryCommit(ctx, write); err == nil {
 			return nil
 		}
 		if write, err = write.Retry(ctx, err); err != nil {
 			return err
+		}
+	}
+}
+
+// discardSuperseded frees the links of superseded attempts, which no orphan clean-up does while a disk is absent.
+// Unless isCommitted, it keeps the prepares whose own files a repeated commit would link.
+func (w *segmentedWrite) discardSuperseded(isCommitted bool) {
+	for id, discard := range w.superseded {
+		if isCommitted || !slices.ContainsFunc(w.segments, func(stored storedSegment) bool { return stored.file.WriteID == id }) {
+			discard()
+			delete(w.superseded, id)
 		}
 	}
 }
@@ -156,7 +171,11 @@ func (w *segmentedWrite) tryCommit(ctx context.Context, write *quorum.Write) (*q
 			write.Discard()
 			return write, errNeedsReencode
 		}
-		write = write.Restart()
+		if w.superseded == nil {
+			w.superseded = map[record.WriteID]func(){}
+		}
+		supersededID := write.ID
+		write, w.superseded[supersededID] = write.Supersede()
 		for index, holderCount := range holderCounts {
 			if w.getSurplus(index, holderCount) < 0 {
 				if err := w.reencode(ctx, write, index, holderCount); err != nil {
