@@ -171,10 +171,15 @@ func (s *Store) ReadSegment(request *diskapi.ReadSegmentRequest) (*diskapi.ReadS
 
 // LinkFromStore makes a file a hard link to that of source, and reports whether that worked. SyncSegments makes it durable.
 func (s *Store) LinkFromStore(source *Store, segment diskapi.SegmentID) bool {
+	return s.LinkFromWrite(source, segment.WriteID, segment)
+}
+
+// LinkFromWrite is LinkFromStore for the file that source has with the same index under sourceID.
+func (s *Store) LinkFromWrite(source *Store, sourceID record.WriteID, segment diskapi.SegmentID) bool {
 	id := segment.WriteID
 	s.PinAndWait(id, []diskapi.Segment{{Index: segment.Index}})
 	defer s.Unpin(id, UnpreparedTimeout)
 	path := s.GetPath(s.generation, id, segment.Index)
 	return errors.Join(s.disk.VerifyDirectory(), s.createDirectory(id)) == nil && drive.IgnoreNotExist(s.fileSystem.Remove(path)) == nil &&
-		s.fileSystem.Link(source.FindPath(id, segment.Index), path) == nil
+		s.fileSystem.Link(source.FindPath(sourceID, segment.Index), path) == nil
 }

@@ -65,7 +65,7 @@ func (p *copyPass) fetchPayloads(ctx context.Context, writes []disk.CopiedWrite,
 
 // storeWrites copies the shard files of writes, verifies their checksums, and syncs them.
 func (p *copyPass) storeWrites(ctx context.Context, writes []disk.CopiedWrite, throttle throttleFunc) error {
-	byteCount, cost := 0, 0
+	byteCount, cost, unstored := 0, 0, unstoredRecords{}
 	for index := range writes {
 		write := &writes[index]
 		size := len(write.Key) + write.Record.Msgsize() + len(write.Payload.Header) + len(write.Payload.Shard)
@@ -73,9 +73,11 @@ func (p *copyPass) storeWrites(ctx context.Context, writes []disk.CopiedWrite, t
 		if len(write.Payload.Header) == 0 {
 			continue
 		}
-		needsVerification, err := p.copySegments(ctx, write, throttle)
+		needsVerification, err := p.copySegments(ctx, write, unstored, throttle)
 		if err != nil {
 			return err
+		} else if len(write.Segments) > 0 && !write.IsPrepare {
+			unstored[write.Key] = &write.Record
 		}
 		// A prepare has no record that gives its size. Reads and scrubs verify it once it has committed.
 		if !needsVerification || write.IsPrepare || write.IsIncomplete {
@@ -93,7 +95,7 @@ func (p *copyPass) storeWrites(ctx context.Context, writes []disk.CopiedWrite, t
 }
 
 // copySegments brings the shard files of write to the target. needsVerification is false if it has files, and none had to be transferred.
-func (p *copyPass) copySegments(ctx context.Context, write *disk.CopiedWrite, throttle throttleFunc) (needsVerification bool, err error) {
+func (p *copyPass) copySegments(ctx context.Context, write *disk.CopiedWrite, unstored unstoredRecords, throttle throttleFunc) (needsVerification bool, err error) {
 	if len(write.Segments) == 0 {
 		return true, nil
 	}
@@ -101,10 +103,12 @@ func (p *copyPass) copySegments(ctx context.Context, write *disk.CopiedWrite, th
 	if isHeld, err := p.target.HasShardFiles(write.Record.Version.WriteID); isHeld || err != nil {
 		return false, err
 	}
-	for _, segment := range write.Segments {
+	for position, segment := range write.Segments {
 		file := diskapi.SegmentID{WriteID: write.Record.Version.WriteID, Index: segment.Index}
 		if p.source == p.options.Node && p.target.LinkSegment(p.options.Disks, p.header.Disk, file) {
 			continue
+		} else if position == 0 && p.linkTwinFiles(write, unstored) {
+			return false, nil
 		}
 		needsVerification = true
 		if err := p.transferSegment(ctx, file, segment.Size, throttle); errors.Is(err, diskapi.ErrNoPayload) || errors.Is(err, diskapi.ErrReadFailed) {

@@ -98,8 +98,8 @@ func (s *linkScript) deleteKey(key string) record.VersionID {
 	return marker
 }
 
-func (s *linkScript) removeMarker(marker record.VersionID) {
-	s.requireNoError(s.getObjects().RemoveVersion(s.ctx, s.bucketName, linkedKey, marker, object.Removal{}))
+func (s *linkScript) removeVersion(id record.VersionID) {
+	s.requireNoError(s.getObjects().RemoveVersion(s.ctx, s.bucketName, linkedKey, id, object.Removal{}))
 }
 
 func (s *linkScript) readHead() (layout.SetIndex, record.Key, record.Record) {
@@ -113,8 +113,7 @@ func (s *linkScript) readHead() (layout.SetIndex, record.Key, record.Record) {
 func (s *linkScript) corruptShard(machines ...*machine) {
 	time.Sleep(time.Second)
 	for _, m := range machines {
-		paths := slices.DeleteFunc(listFiles(m.storage, "/disk0"), func(path string) bool { return !strings.Contains(path, shardPathPart) })
-		newest := slices.MaxFunc(paths, func(a, b string) int { return strings.Compare(m.storage.PathBase(a), m.storage.PathBase(b)) })
+		newest := slices.MaxFunc(listShardFiles(m), func(a, b string) int { return strings.Compare(m.storage.PathBase(a), m.storage.PathBase(b)) })
 		_, err := flipRandomBit(m.storage, newest, s.random)
 		s.requireNoError(err)
 	}
@@ -162,7 +161,7 @@ func listLinkOperations() []linkOperation {
 		{"delete", true, prepareHead(func(s *linkScript) { s.deleteKey(linkedKey) })},
 		{"chain", true, prepareHead(func(s *linkScript) {
 			for range 3 {
-				s.removeMarker(s.deleteKey(linkedKey))
+				s.removeVersion(s.deleteKey(linkedKey))
 			}
 			s.deleteKey(linkedKey)
 		})},
@@ -172,7 +171,7 @@ func listLinkOperations() []linkOperation {
 		})},
 		{"promotion", false, func(s *linkScript) func() record.VersionID {
 			id, marker := s.putVersion(linkedKey, s.content), s.deleteKey(linkedKey)
-			return func() record.VersionID { s.removeMarker(marker); return id }
+			return func() record.VersionID { s.removeVersion(marker); return id }
 		}},
 		{"completion", true, func(s *linkScript) func() record.VersionID {
 			uploadID, err := s.getObjects().CreateUpload(s.ctx, s.bucketName, linkedKey, object.UploadOptions{})
@@ -374,7 +373,7 @@ func TestLinksArePrunedOnceTheirSourcesHaveNoFiles(t *testing.T) {
 		id := s.putVersion(linkedKey, s.content)
 		download, err := s.openVersion(id)
 		s.requireNoError(err)
-		s.removeMarker(s.deleteKey(linkedKey))
+		s.removeVersion(s.deleteKey(linkedKey))
 		s.deleteKey(linkedKey)
 		time.Sleep(3 * time.Minute)
 		if count := countLinks(); count != 3 {

@@ -28,7 +28,7 @@ func (s *linkScript) removeShardFiles(writeID record.WriteID) {
 // promoteVersion leaves linkedKey with one version, and returns the write ids of its head and its hidden entry.
 func (s *linkScript) promoteVersion() (id record.VersionID, head, entry record.WriteID) {
 	id = s.putVersion(linkedKey, s.content)
-	s.removeMarker(s.deleteKey(linkedKey))
+	s.removeVersion(s.deleteKey(linkedKey))
 	time.Sleep(time.Second)
 	set, key, promoted := s.readHead()
 	hidden, err := s.getObjects().ReadRecord(s.ctx, set, record.GetEntryKey(key, id))
