@@ -71,7 +71,7 @@ func NewPebbleOptions(guard *Guard, logger *slog.Logger) *pebble.Options {
 	// Despite its name, this is the default scheduler without its 100 ms ticker. The ticker only notices a
 	// rise in the allowed concurrency, so that must stay constant.
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = repickingScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 	// Tables end at keyspace boundaries, so that compacting records does not rewrite the payloads' locations.
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		for _, boundary := range [...]keyspace.Prefix{keyspace.Payload, keyspace.Record, keyspace.Record + 1} {
