@@ -119,6 +119,19 @@ func (s *linkScript) corruptShard(machines ...*machine) {
 	}
 }
 
+// corruptInlineShard flips a bit in the shard that each of machines has of stored.
+func (s *linkScript) corruptInlineShard(stored diskapi.Change, machines ...*machine) {
+	transport, writeID := s.getProcess(s.scenario.nodeCount).Client.Transport, stored.Record.Version.WriteID
+	for _, m := range machines {
+		id := layout.DiskID{Index: layout.DiskIndex(m.index)}
+		payload, err := diskapi.ReadPayload.Call(s.ctx, transport, m.index, &diskapi.ReadPayloadRequest{Disk: id, WriteID: writeID})
+		s.requireNoError(err)
+		payload.Shard[0] ^= 1
+		_, err = diskapi.StorePayload.Call(s.ctx, transport, m.index, &diskapi.PrepareRequest{Disk: id, Key: stored.Key, WriteID: writeID, Payload: *payload})
+		s.requireNoError(err)
+	}
+}
+
 func (s *linkScript) openVersion(id record.VersionID) (*object.Reader, error) {
 	return s.getObjects().GetVersion(s.ctx, s.bucketName, linkedKey, &id, func(info *object.Info) (object.Range, error) {
 		return object.Range{Length: info.Size}, nil
@@ -326,12 +339,7 @@ func TestArchivalLeavesInlineDamageBehind(t *testing.T) {
 		id := s.putVersion(linkedKey, s.content)
 		time.Sleep(time.Second)
 		_, key, head := s.readHead()
-		transport, writeID := s.getProcess(1).Client.Transport, head.Version.WriteID
-		payload, err := diskapi.ReadPayload.Call(s.ctx, transport, 0, &diskapi.ReadPayloadRequest{WriteID: writeID})
-		s.requireNoError(err)
-		payload.Shard[0] ^= 1
-		_, err = diskapi.StorePayload.Call(s.ctx, transport, 0, &diskapi.PrepareRequest{Key: key, WriteID: writeID, Payload: *payload})
-		s.requireNoError(err)
+		s.corruptInlineShard(diskapi.Change{Key: key, Record: head}, s.machines[0])
 		s.setRules(matchAll(rpctest.Drop, diskapi.ReportDamage.ID))
 		s.deleteKey(linkedKey)
 		time.Sleep(time.Second)

@@ -25,8 +25,8 @@ func (s *linkScript) removeShardFiles(writeID record.WriteID) {
 	}
 }
 
-// promoteVersion leaves linkedKey with one version, and returns the write ids of its head and its hidden entry.
-func (s *linkScript) promoteVersion() (id record.VersionID, head, entry record.WriteID) {
+// promoteVersion leaves linkedKey with one version, and returns its head and its hidden entry.
+func (s *linkScript) promoteVersion() (id record.VersionID, head, entry diskapi.Change) {
 	id = s.putVersion(linkedKey, s.content)
 	s.removeVersion(s.deleteKey(linkedKey))
 	time.Sleep(time.Second)
@@ -35,7 +35,7 @@ func (s *linkScript) promoteVersion() (id record.VersionID, head, entry record.W
 	if s.requireNoError(err); hidden.Record.Kind != record.KindObject {
 		s.test.Fatalf("expected a hidden entry, actual %+v", hidden.Record)
 	}
-	return id, promoted.Version.WriteID, hidden.Record.Version.WriteID
+	return id, diskapi.Change{Key: key, Record: promoted}, diskapi.Change{Key: record.GetEntryKey(key, id), Record: hidden.Record}
 }
 
 func (s *linkScript) requireCurrentVersion(id record.VersionID) {
@@ -50,8 +50,9 @@ func TestRecoveryDoesNotListTheHiddenEntryOfAnIntactVersion(t *testing.T) {
 	t.Parallel()
 	runScript(t, newLinkScenario(), func(script *script) {
 		s := newLinkScript(script, true)
+		s.content = s.newContentOfSize(object.MaxInlineSize / 2)
 		id, _, entry := s.promoteVersion()
-		s.removeShardFiles(entry)
+		s.corruptInlineShard(entry, s.getStorageMachines()...)
 		for _, expectedCount := range []int{1, 0} {
 			if report := s.recoverSet(0, heal.RecoverOptions{}); len(report.Lost) > 0 || report.HiddenCount != expectedCount {
 				t.Fatalf("expected no lost object and %d hidden copies, actual %+v", expectedCount, report)
@@ -65,8 +66,9 @@ func TestRecoveryPromotesTheIntactEntryOfALostHead(t *testing.T) {
 	t.Parallel()
 	runScript(t, newLinkScenario(), func(script *script) {
 		s := newLinkScript(script, true)
+		s.content = s.newContentOfSize(object.MaxInlineSize / 2)
 		id, head, _ := s.promoteVersion()
-		s.removeShardFiles(head)
+		s.corruptInlineShard(head, s.getStorageMachines()...)
 		if report := s.recoverSet(0, heal.RecoverOptions{DeleteLost: true}); len(report.Lost) != 1 || !report.Lost[0].HasIntactCopy || report.MarkerError != "" {
 			t.Fatalf("expected one lost object with an intact copy, actual %+v", report)
 		}
