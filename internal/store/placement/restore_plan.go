@@ -235,11 +235,15 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options
 
 // isPartial reports whether the waiting sets have an earlier state than when they last ran. Otherwise their disks were only moved.
 func (p *restorePlan) isPartial(table *layout.Table, waiting []*surveyedSet, newest *copiedTable) bool {
+	// An interrupted restore has accepted this backup, and may have finished the other sets. A node that missed it still has its sync marks.
+	if newest != nil && newest.IsRestoring {
+		return false
+	}
 	if slices.ContainsFunc(waiting, func(set *surveyedSet) bool {
 		return slices.ContainsFunc(set.older, func(older *diskSurvey) bool { return older.IsRolledBack })
 	}) {
 		return true
-	} else if newest == nil || newest.IsRestoring {
+	} else if newest == nil {
 		return false
 	}
 	missedCount := table.GetClusterRestart().Number - newest.ClusterRestart.Number

@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"strings"
 	"testing"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/placement"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -39,6 +42,36 @@ func TestRepeatedRestoreAdvisesToEmptyOnlyTheNodeThatMissedIt(t *testing.T) {
 
 		s.crash(s.machines[3])
 		s.emptyDisks(s.machines[3])
+		s.startAllAndWait()
+		s.confirmRestore(0)
+		s.expectExactProbes(keys)
+	})
+}
+
+// Node 7 misses the first attempt, which ends before node 4 has adopted its copy.
+func TestInterruptedRestoreIsRepeatedAfterTheStartOfAnAbsentNode(t *testing.T) {
+	t.Parallel()
+	settings := newCopyScenario(topologyTwoGroups)
+	settings.keepsSyncMarks = true
+	runScript(t, settings, func(s *script) {
+		keys := s.putNumberedProbes(0, "key", 8)
+		backup := s.takeBackup()
+		s.changeProbes(keys)
+		s.copyBack(backup, s.getStorageMachines()...)
+		for _, m := range s.machines[:7] {
+			s.start(m)
+		}
+		time.Sleep(10 * time.Second)
+		// Without its peers, node 4 cannot catch up instead.
+		s.setRules(matchRequests(rpctest.Drop, restoreStepMethod, func(e rpctest.Envelope) bool { return e.To == 4 && bytes.Contains(e.Payload, []byte(`"adopt"`)) }),
+			matchRequests(rpctest.Drop, diskapi.Inspect.ID, func(e rpctest.Envelope) bool { return e.From == 4 }))
+		if _, err := s.runRestore(0, placement.RestoreOptions{}); err == nil {
+			t.Fatal("expected an unfinished restore")
+		}
+		s.crash(s.machines[4])
+		s.start(s.machines[7])
+		time.Sleep(time.Second)
+		s.setRules()
 		s.startAllAndWait()
 		s.confirmRestore(0)
 		s.expectExactProbes(keys)
