@@ -166,7 +166,7 @@ file NAME in another format, it is written to .NAME.scope in the same directory.
 says whether the pass is exact, and then has the keys that changed during it.`,
 		func(command *cobra.Command, source *inventory.Source) error {
 			format, err := inventory.ParseFormat(formatName)
-			if err := errors.Join(err, filter.Validate()); err != nil {
+			if err := errors.Join(err, filter.Validate(), filter.CheckPrefix(source.Prefix)); err != nil {
 				return err
 			}
 			if resume && path == "" {
