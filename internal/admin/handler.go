@@ -130,8 +130,8 @@ func NewHandler(options Options) *Handler {
 	h.addRoute("POST "+diskPath+string(ReplaceDisk), h.replaceDisk, "node", "disk")
 	h.addRoute("POST "+diskPath+string(RetireDisk), h.retireDisk, "node", "disk")
 	h.addRoute("POST "+recoverPath, h.recoverSet, "set", "confirm", "delete-lost", "keep-access-keys", "use-given-up-disks", "without")
-	h.addRoute("GET "+checkObjectsPath, h.checkObjects, "set")
-	h.addRoute("POST "+restorePath, h.restoreCluster, "confirm", "keep-access-keys", "assume-copies")
+	h.addRoute("GET "+checkObjectsPath, h.checkObjects, "set", "start", "end")
+	h.addRoute("POST "+restorePath, h.restoreCluster, "confirm", "keep-access-keys", "assume-copies", "assume-one-stop")
 	h.addRoute("POST "+dropCachePath, func(context.Context, url.Values) (any, error) {
 		options.Node.DropListingCache()
 		return struct{}{}, nil

@@ -24,7 +24,7 @@ type RestoreReport struct {
 func (h *Handler) restoreCluster(ctx context.Context, query url.Values) (any, error) {
 	report, err := h.options.Restorer.Restore(ctx, placement.RestoreOptions{
 		DryRun: query.Get("confirm") != "true", KeepAccessKeys: query.Get("keep-access-keys") == "true", AssumeCopies: query.Get("assume-copies") == "true",
-		GetName: h.getNodeLabel,
+		AssumeOneStop: query.Get("assume-one-stop") == "true", GetName: h.getNodeLabel,
 	})
 	if err != nil {
 		return nil, err
@@ -36,7 +36,7 @@ func (h *Handler) restoreCluster(ctx context.Context, query url.Values) (any, er
 func (c *Client) Restore(ctx context.Context, options placement.RestoreOptions) (*RestoreReport, error) {
 	return sendRequest[*RestoreReport](ctx, c, http.MethodPost, restorePath, url.Values{
 		"confirm": {strconv.FormatBool(!options.DryRun)}, "keep-access-keys": {strconv.FormatBool(options.KeepAccessKeys)},
-		"assume-copies": {strconv.FormatBool(options.AssumeCopies)},
+		"assume-copies": {strconv.FormatBool(options.AssumeCopies)}, "assume-one-stop": {strconv.FormatBool(options.AssumeOneStop)},
 	})
 }
 
@@ -44,13 +44,22 @@ func (h *Handler) checkObjects(ctx context.Context, query url.Values) (any, erro
 	set, err := parseIndex("set", query.Get("set"), int(h.options.Cluster.Layout.GetPlacement().NextSet))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
+	} else if !query.Has("start") && !query.Has("end") {
+		return h.options.Heal.CheckObjects(ctx, layout.SetIndex(set))
 	}
-	return h.options.Heal.CheckObjects(ctx, layout.SetIndex(set))
+	start, startErr := strconv.ParseUint(query.Get("start"), 10, 64)
+	end, endErr := strconv.ParseUint(query.Get("end"), 10, 64)
+	if startErr != nil || endErr != nil || start >= end || end > layout.HashCount {
+		return nil, fmt.Errorf("%w: start=%q and end=%q are no range of hashes", errInvalid, query.Get("start"), query.Get("end"))
+	}
+	return h.options.Heal.CheckHashRange(ctx, layout.SetIndex(set), layout.HashRange{Start: start, End: end})
 }
 
-// CheckObjects reads every object of a set, and reports only the intact and the lost ones.
-func (c *Client) CheckObjects(ctx context.Context, set layout.SetIndex) (*RecoveryReport, error) {
-	return sendRequest[*RecoveryReport](ctx, c, http.MethodGet, checkObjectsPath, url.Values{"set": {fmt.Sprint(set)}})
+// CheckObjects reads every object of a set, or of those that have replaced it, and reports only the intact and the lost ones.
+func (c *Client) CheckObjects(ctx context.Context, set placement.RestoredSet) (*RecoveryReport, error) {
+	return sendRequest[*RecoveryReport](ctx, c, http.MethodGet, checkObjectsPath, url.Values{
+		"set": {fmt.Sprint(set.Set)}, "start": {fmt.Sprint(set.Hashes.Start)}, "end": {fmt.Sprint(set.Hashes.End)},
+	})
 }
 
 // IsInService reports whether every set has a quorum of disks that accept commits, and every node but absentNodes answers.

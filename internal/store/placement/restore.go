@@ -62,6 +62,8 @@ type RestoreOptions struct {
 	KeepAccessKeys bool
 	// AssumeCopies treats every set as restored, for copies that keep creation times.
 	AssumeCopies bool
+	// AssumeOneStop accepts a set that has missed the last start before the backup. It looks like one that was copied earlier.
+	AssumeOneStop bool
 	// GetName returns a node's name, for messages.
 	GetName func(layout.NodeIndex) string
 }

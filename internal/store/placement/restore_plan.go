@@ -396,8 +396,9 @@ func findCopiedTable(table *layout.Table, waiting []*surveyedSet, surveys []*nod
 		if set.copiedTable == nil {
 			continue
 		}
-		if first = cmp.Or(first, set); set.copiedTable.ClusterRestart != first.copiedTable.ClusterRestart {
-			return nil, newRefusal("sets %d and %d are copies from different stops; %s; otherwise %s", first.ID, set.ID, repeatAdvice, recoverAdvice)
+		if first = cmp.Or(first, set); set.copiedTable.ClusterRestart != first.copiedTable.ClusterRestart && !options.AssumeOneStop {
+			return nil, newRefusal("sets %d and %d are copies from different stops, unless one was down during the last start before the backup; "+
+				"if all disks were copied while every node was stopped, add --assume-one-stop; if two backups are mixed, %s; otherwise %s", first.ID, set.ID, repeatAdvice, recoverAdvice)
 		}
 		newest = selectNewer(newest, set.copiedTable)
 	}

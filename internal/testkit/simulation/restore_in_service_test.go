@@ -108,6 +108,28 @@ func TestRestoreRefusesGroupsThatWereCopiedInTurn(t *testing.T) {
 	}
 }
 
+// The disks cannot tell this backup from one whose second group was copied earlier.
+func TestRestoreAcceptsASetThatMissedTheLastStartOnRequest(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCopyScenario(topologyTwoGroups), func(s *script) {
+		keys := s.putNumberedProbes(0, "key", 8)
+		s.crashMachines(s.machines...)
+		for _, m := range s.machines[:4] {
+			s.start(m)
+		}
+		time.Sleep(10 * time.Second)
+		backup := s.takeBackup()
+		s.changeProbes(keys)
+		s.copyBack(backup, s.getStorageMachines()...)
+		s.startAllAndWait()
+		s.expectRefusedRestore("add --assume-one-stop")
+		_, err := s.runRestore(0, placement.RestoreOptions{AssumeOneStop: true})
+		s.requireNoError(err)
+		s.waitUntilReady(s.machines...)
+		s.expectExactProbes(keys)
+	})
+}
+
 func TestOnlyTheStartOfAWholeGroupRecordsARestart(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
