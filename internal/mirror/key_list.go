@@ -12,13 +12,16 @@ import (
 	"shardwalk/internal/mirror/bucket"
 )
 
-// keyList maps each name of Options.KeyListPath to whether a listing has had it. The nil list selects every name.
-type keyList map[string]bool
+// keyList has the names of Options.KeyListPath. The nil list selects every name.
+type keyList map[string]*listedKey
 
-func (l keyList) selectsName(name []byte) bool {
-	_, isSelected := l[string(name)]
-	return l == nil || isSelected
+type listedKey struct {
+	label inventory.Change
+	// isInSource and isInDestination say that a listing has had the name.
+	isInSource, isInDestination bool
 }
+
+func (l keyList) selectsName(name []byte) bool { return l == nil || l[string(name)] != nil }
 
 func (l keyList) hasNameUnder(prefix string) bool {
 	for name := range l {
@@ -29,9 +32,9 @@ func (l keyList) hasNameUnder(prefix string) bool {
 	return l == nil
 }
 
-func (l keyList) noteListed(name []byte) {
-	if isListed, isSelected := l[string(name)]; isSelected && !isListed {
-		l[string(name)] = true
+func (l keyList) noteListed(name []byte, source, destination *inventory.Entry) {
+	if key := l[string(name)]; key != nil {
+		key.isInSource, key.isInDestination = key.isInSource || source != nil, key.isInDestination || destination != nil
 	}
 }
 
@@ -49,24 +52,36 @@ func (p *pair) loadKeyList() error {
 	if destination, isBucket := p.destination.(*bucket.Bucket); isBucket {
 		location = destination.GetLocation()
 	}
-	names, err := inventory.ReadKeyList(file, location)
+	labels, err := inventory.ReadKeyList(file, location)
 	if err != nil {
 		return fmt.Errorf("--keys-from %s: %w", file.Name(), err)
-	} else if len(names) == 0 {
+	} else if len(labels) == 0 {
 		p.warn(fmt.Errorf("--keys-from %s has no key of the destination %s", file.Name(), p.destination))
 	}
-	p.filter.keys = make(keyList, len(names))
-	for _, name := range names {
-		p.filter.keys[name] = false
+	p.filter.keys = make(keyList, len(labels))
+	for name, label := range labels {
+		p.filter.keys[name] = &listedKey{label: label}
 	}
 	return nil
 }
 
-// warnAboutUnlistedKeys names the lost objects that a backup lacks. With Deletes, such a key is a deletion that has been carried out.
-func (r *run) warnAboutUnlistedKeys() {
+// checkListedKeys reports the names that the first listings lack. A list whose names are relative to another prefix matches
+// nothing, and a run that succeeded with it would let the next sync the other way delete those objects.
+func (r *run) checkListedKeys() {
+	absentCount := 0
 	for _, name := range slices.Sorted(maps.Keys(r.filter.keys)) {
-		if !r.options.Deletes && !r.filter.keys[name] {
-			r.report(Event{Kind: Warned, Name: name, Err: errors.New("--keys-from names it, but neither side has it")})
+		switch key := r.filter.keys[name]; {
+		case key.isInSource:
+		case key.label == inventory.Added || key.label == inventory.Changed:
+			r.fail(name, errors.New(`--keys-from calls it `+string(key.label)+`, but the source lacks it; give "diff" the same prefix, with a final slash, and stop the writers`))
+		case key.isInDestination:
+		case key.label == inventory.Lost:
+			r.report(Event{Kind: Warned, Name: name, Err: errors.New("it was lost, and the source lacks it too")})
+		default:
+			absentCount++
 		}
+	}
+	if absentCount > 0 {
+		r.report(Event{Kind: Warned, Err: fmt.Errorf(`neither side has %d of the deleted keys of --keys-from; check that "diff" had the same prefix, with a final slash`, absentCount)})
 	}
 }

@@ -20,7 +20,7 @@ func TestKeyListOfARecoveryPutsBackOnlyLostObjects(t *testing.T) {
 			"lost\tdestination\td1/unsaved\nlost\tdestination\tdeleted\nlost\tother\td1/deleted")
 		f.options.IgnoresExisting = true
 		f.sync()
-		f.expectEvents(Warned, "unsaved")
+		f.expectEvents(Warned, "", "unsaved")
 		f.destination.expect(contents{"lost": "old", "lost\tname": "old", "rewritten": "newer", "intact": "newer"})
 	})
 }
@@ -49,7 +49,7 @@ func TestKeyListOfADiffLimitsCopiesAndDeletes(t *testing.T) {
 		f.writeKeyList("added\ta/added\nchanged\tchanged\ndeleted\ta/deleted\ndeleted\tabsent\n")
 		f.options.Deletes = true
 		f.sync()
-		f.expectEvents(Warned)
+		f.expectEvents(Warned, "")
 		f.destination.expect(contents{"a/added": "new", "changed": "new", "other": "newer", "a/unreplicated": "new"})
 	})
 }
@@ -69,5 +69,14 @@ func TestKeyListThatSelectsNothingOrIsInvalidChangesNothing(t *testing.T) {
 		f.sync()
 		f.expectEvents(Warned, "")
 		f.destination.expect(contents{"extra": "new"})
+	})
+}
+
+func TestKeyListOfAnotherPrefixFails(t *testing.T) {
+	runInDirection(t, betweenStores, func(f *fixture) {
+		f.source.write(contents{"added": "new"})
+		f.writeKeyList("added\ts1/added\n")
+		f.options.Deletes = true
+		f.expectFailure("1 of the keys failed")
 	})
 }

@@ -102,7 +102,7 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 	if err := p.resolveEmptyDirectory(name); err != nil {
 		return err
 	}
-	p.filter.keys.noteListed(name)
+	p.filter.keys.noteListed(name, source, destination)
 	isSelected := p.filter.selectsName(name)
 	if p.noteUnlisted(name, source, destination, isSelected) || !isSelected {
 		return nil

@@ -170,7 +170,9 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	r.summary.IsExact, r.summary.InexactReason, r.isDestinationEmpty = current.isExact, current.inexactReason, !current.hasDestinationEntry
 	if r.summary.KeptCount = current.extraCount; r.listingCount == 1 {
 		r.summary.UnchangedCount, r.initialDestinationCount = current.unchangedCount, current.destinationCount
-		r.warnIfNothingIsSelected(current)
+		if r.warnIfNothingIsSelected(current); r.options.IgnoresExisting && current.unchangedCount > 0 {
+			r.report(Event{Kind: Warned, Err: fmt.Errorf("--ignore-existing leaves %d objects as they are, although they may differ from the source's", current.unchangedCount)})
+		}
 	}
 	return current, r.applyInRounds(ctx, func() sorted.Iterator { return sorted.Overlay(current.tasks.Iterate(), current.changeTasks.Iterate()) })
 }
@@ -178,7 +180,7 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 func (r *run) warnIfNothingIsSelected(first *plan) {
 	switch {
 	case r.filter.keys != nil:
-		r.warnAboutUnlistedKeys()
+		r.checkListedKeys()
 	case r.options.Progress.PlannedCount.Load()+first.unchangedCount+r.summary.FailedCount > 0:
 	case first.sourceCount > 0:
 		r.report(Event{Kind: Warned, Err: fmt.Errorf("--include and --exclude select no object of the source %s", r.source)})
