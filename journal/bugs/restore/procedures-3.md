@@ -1,0 +1,13 @@
+# procedures-3: `recover` listed an intact object as a lost version, and advised its removal
+
+**Found by** an independent model's test of 0.4.0.
+
+**Symptom.** The report had `lost version` with the id of a readable current object, and then "remove a lost version by its id". That deleted the object.
+
+**Cause.** A promotion leaves a hidden entry, which can have less parity than the head. The search reported records, and not versions.
+
+**Fix.** A lost entry that is not older than a live head is only counted, and any confirmed recovery deletes it. In the mirror image, a lost head with an intact entry says so, and `--delete-lost` promotes that entry. The output advises only that flag, which deletes exactly the records that it has read twice.
+
+**Tests** that fail on 0.4.0: `TestRecoveryDoesNotListTheHiddenEntryOfAnIntactVersion`, `TestRecoveryPromotesTheIntactEntryOfALostHead`. The script held in 3 of 3 runs.
+
+**Cost.** One lookup for each 2,048 lost records. The key is absent for a moment before that promotion. If the command is interrupted there, the version stays in the history, below a marker.
