@@ -9,6 +9,7 @@
 | [C15](C15.md) | a disk with two damaged identity files stayed offline |
 | [C17](C17.md) | the watchdog ignored the sync of a shard file |
 | [C18](C18.md) | the read of a salvaged payload delayed other writes |
+| [cancelled-compaction](cancelled-compaction.md) | Pebble ended the process after a cancelled manual compaction |
 | [commits-4](commits-4.md) | a power loss brings back a sync mark of release 0.3.0 |
 | [discards-1](discards-1.md) | partial rebuilds hid intact shard files |
 | [discards-2](discards-2.md) | a rebuild deleted an intact shard file after one failed write |
@@ -44,6 +45,10 @@
 | [reports-2](reports-2.md) | a retried GET kept a drive on a slow sector |
 | [sectors-1](sectors-1.md) | a large PUT waited for hours for hung drives |
 | [sectors-3](sectors-3.md) | a salvage or a rebuild kept reading a slow bad sector |
+| [shards-1](shards-1.md) | a scrub skipped objects that were archived while it ran |
+| [shards-3](shards-3.md) | damage that a read had found was linked into a version |
+| [shards-4](shards-4.md) | a replaced drive could not hold promoted versions |
+| [shards-5](shards-5.md) | with a node down, re-encoded objects were not freed |
 | [simulation-1](simulation-1.md) | a shard file that is deleted or truncated while it is written passes for a whole one |
 | [simulation-2](simulation-2.md) | a ready node refused commits |
 | [simulation-3](simulation-3.md) | an intact retired disk counted as blank |

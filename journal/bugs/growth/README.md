@@ -39,6 +39,7 @@
 | [operations-3](operations-3.md) | a full cluster accepted a plan that moved nothing |
 | [placement-1](placement-1.md) | a handoff's verification chases ascending keys |
 | [plans-1](plans-1.md) | a plan during a handoff measured no data |
+| [procedures-2](procedures-2.md) | a move did not verify versions that were archived after its switch |
 | [rack-checks](rack-checks.md) | checks, plans and flags overstated the safety of racks |
 | [limits-1](limits-1.md) | a set that restarted behind its coordinator had no quorum for minutes |
 | [slow-retirement](slow-retirement.md) | a retirement that took longer than a heartbeat never ended |

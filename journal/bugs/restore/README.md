@@ -30,7 +30,13 @@
 | [operator-8](operator-8.md) | one unrestored node stops a restored cluster |
 | [operator-11](operator-11.md) | an unrestored disk of an earlier release deletes restored objects |
 | [placement-2](placement-2.md) | a backup that was refreshed in place is refused |
+| [procedures-10](procedures-10.md) | `restore` accepted groups that were copied at different stops |
+| [procedures-3](procedures-3.md) | `recover` listed an intact object as a lost version |
+| [procedures-4](procedures-4.md) | `restore` printed that expiry was paused, and it was not |
 | [procedures-6](procedures-6.md) | step 6 of the recovery runbook reverted intact objects |
+| [procedures-7](procedures-7.md) | `restore` checked no object if the backup had an unfinished move |
+| [procedures-8](procedures-8.md) | a gateway that had missed a restore was ready |
+| [procedures-9](procedures-9.md) | `restore` advised a second restore of a cluster in service |
 | [recheck-1](recheck-1.md) | a backup of 0.2.0 that is copied over upgraded disks is not refused |
 | [recheck-2](recheck-2.md) | two unrelated rollbacks counted as the restore of a whole set |
 | [recheck-3](recheck-3.md) | a drill copy took the original cluster out of service |
@@ -60,5 +66,6 @@
 | [tables-5](tables-5.md) | `recover --delete-lost` keeps lost objects while a node is being added |
 | [tables-8](tables-8.md) | a dead old machine blocks `recover` during a handoff |
 | [upgrade-with-full-state-volume](upgrade-with-full-state-volume.md) | an upgrade with a full state volume served rolled-back drives |
+| [versions-lost-head](versions-lost-head.md) | `--delete-lost` left a key with neither an object nor a marker |
 | [W7](W7.md) | `recover` cannot list every lost object if at most `P` disks survive (open) |
 | [survivor-excluded](survivor-excluded.md) | a survivor took itself for excluded by its own recovery |

@@ -15,3 +15,4 @@
 | [repair-space](repair-space.md) | Space for repairs and migrations, and what damaging each kind of file found. |
 | [encryption-at-rest](encryption-at-rest.md) | The test of the advice on LUKS. |
 | [package-split](package-split.md) | Ten subpackages that need no open disk, and what stays in `disk`. |
+| [linked-shards](linked-shards.md) | A disk records its hard links, so that scrubs, reports of damage and moves follow them. |
