@@ -40,7 +40,7 @@ func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 	if key.Space() == record.SpacePromise {
 		key, b.highestPromise = record.GetPromisedKey(key), max(b.highestPromise, counter)
 		b.disk.reservations.NoteCommit(key, counter, b.state.Floor) // Later writes choose a higher counter.
-	} else if b.contestedKeys.Len() == 0 && (counter > b.highestPromise || b.highestPromise <= b.state.Floor) {
+	} else if b.contestedKeys.Len() == 0 && (counter > b.highestPromise || b.highestPromise <= b.state.Floor) && !b.announcements.Has(diskapi.Announcement{Key: key}) {
 		return nil
 	}
 	promise, err := b.getPromise(key)
@@ -48,6 +48,11 @@ func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 		return err
 	}
 	current, err := b.getRecord(key)
+	if announcement := (diskapi.Announcement{Key: key, Counter: promise.Counter}); current.Version.Counter < promise.Counter && record.IsEntryName(key.Name()) {
+		b.announcements.ReplaceOrInsert(announcement)
+	} else {
+		b.announcements.Delete(announcement)
+	}
 	if !promise.Excludes(current.Version) {
 		promise = record.Promise{}
 	} else {
@@ -67,8 +72,32 @@ func (b *batch) updateContestedKeys(key record.Key, counter uint64) error {
 	return nil
 }
 
-// loadPromises sets highestPromise, contestedKeys and excludedBound from the index.
+// getAnnouncements returns diskapi.InspectKeyReply.Announcements for the key head.
+func (b *batch) getAnnouncements(head record.Key) (announcements []diskapi.Announcement) {
+	prefix := record.GetEntryPrefix(head)
+	b.announcements.AscendRange(diskapi.Announcement{Key: prefix}, diskapi.Announcement{Key: record.PrefixEnd(prefix)}, func(announcement diskapi.Announcement) bool {
+		if announcement.Counter > b.state.Floor {
+			announcements = append(announcements, announcement)
+		}
+		return true
+	})
+	return announcements
+}
+
+// getPromiseCutoff returns the highest counter for which the disk declines the promise of request. prior is the promise of its key.
+func (b *batch) getPromiseCutoff(request *diskapi.InspectKeyRequest, prior record.Promise) (uint64, error) {
+	head := record.GetHeadKey(request.Key)
+	if head == request.Key || !record.IsConditionalCounter(request.Promise.Counter) {
+		return prior.GetCutoff(), nil
+	}
+	// The holder of a later promise on the head has not seen this announcement.
+	headPromise, err := b.getPromise(head)
+	return max(prior.GetCutoff(), headPromise.GetCutoff()), err
+}
+
+// loadPromises sets highestPromise, contestedKeys, announcements and excludedBound from the index.
 func (b *batch) loadPromises() (err error) {
+	b.announcements = btree.NewG(8, func(first, second diskapi.Announcement) bool { return first.Key < second.Key })
 	b.contestedKeys = btree.NewG(8, func(first, second diskapi.ContestedKey) bool { return first.Key < second.Key })
 	scanErr := b.disk.scanKeyspace(keyspace.Record, []byte{byte(record.SpacePromise)}, func(name, value []byte) bool {
 		if record.Space(name[0]) != record.SpacePromise {

@@ -203,7 +203,10 @@ func (w *Write) promiseSource(ctx context.Context, succession *Succession) (isPr
 	}
 	inspected, err := w.inspectKey(ctx, record.Promise{Counter: counter, WriteID: version.WriteID}, maxVersion)
 	succession.NewestMillis = max(succession.NewestMillis, inspected.newestVersionMillis)
-	return inspected.hasPromiseQuorum && inspected.winner == version && counter > inspected.commitCutoff, err
+	if isPromised = inspected.hasPromiseQuorum && inspected.winner == version && counter > inspected.commitCutoff; !isPromised || err != nil {
+		return isPromised, err
+	}
+	return w.decideAnnouncements(ctx, succession, inspected.announced)
 }
 
 // adoptSource notes the record that the write replaces. It may have committed after the first phase, with a later time.

@@ -32,8 +32,9 @@ type keyLock struct {
 	isHeld bool
 }
 
+// newKeyLock returns the lock of key. The entries of a versioned key share that of their head.
 func (c *Client) newKeyLock(set layout.SetIndex, key record.Key) *keyLock {
-	return &keyLock{client: c, set: set, key: key, requestID: NewRequestID()}
+	return &keyLock{client: c, set: set, key: record.GetHeadKey(key), requestID: NewRequestID()}
 }
 
 // request sends diskapi.LockJoin or diskapi.LockWait, updates isHeld, and returns diskapi.LockKeyReply.GrantedCounter.

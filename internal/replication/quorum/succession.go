@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
@@ -53,7 +52,8 @@ type Succession struct {
 	promiseErr           error
 }
 
-// AcquirePromise returns nil once a quorum has promised Counter over Source. Target.BeforeCommit must return any other result.
+// AcquirePromise returns nil once a quorum has promised Counter over Source, and the earlier announcements of the key are decided.
+// Target.BeforeCommit must return any other result.
 func (s *Succession) AcquirePromise(ctx context.Context) error {
 	if !s.hasAsked {
 		s.hasAsked = true
@@ -127,16 +127,7 @@ func (c *Client) SettleKey(ctx context.Context, target Target) (*ReadResult, err
 	if err != nil {
 		return nil, err
 	}
-	promised := slices.MaxFunc(inspected.promises, func(first, second record.Promise) int { return record.Version(first).Compare(record.Version(second)) })
-	for start := time.Now(); ; waitBeforePoll(ctx, start) {
-		current, err := c.Read(ctx, target.Set, target.Key, diskapi.DetailRecord)
-		if err != nil || max(current.Record.Version.Counter, current.Floor) >= promised.Counter {
-			return current, err
-		}
-		if time.Since(start) >= pendingWriteTimeout {
-			return current, c.ExcludeCounter(ctx, target.Set, target.Key, &current.Record, promised.Counter)
-		}
-	}
+	return c.settleCounter(ctx, target.Set, target.Key, inspected.highestPromise, pendingWriteTimeout)
 }
 
 // ReencodeObject reproposes source, which gives it the shards that I1 requires of the disks that are available now. It returns

@@ -11,6 +11,19 @@ import (
 // errCopySourceReplaced rejects one attempt of a conditional copy onto itself, which then reads its source again.
 var errCopySourceReplaced = fmt.Errorf("%w: the object was replaced while it was copied onto itself", quorum.ErrConditionConflict)
 
+// errKeyCreated rejects one attempt of a conditional delete that has found its key absent.
+var errKeyCreated = fmt.Errorf("%w: the object was created during its deletion", quorum.ErrConditionConflict)
+
+// maxAbsentDeleteAttempts bounds how often such a delete checks its condition again.
+const maxAbsentDeleteAttempts = 4
+
+func requireAbsence(source *record.Record) error {
+	if source.Kind == record.KindObject {
+		return errKeyCreated
+	}
+	return nil
+}
+
 // maskConflict returns an error that clients retry for the conflict of a write without a condition of its client's.
 func maskConflict(err error, clientCondition quorum.Condition) error {
 	if clientCondition == nil && errors.Is(err, quorum.ErrConditionConflict) {

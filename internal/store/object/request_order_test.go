@@ -286,3 +286,30 @@ func TestFencedExpiryDoesNotDenyItsDeletion(t *testing.T) {
 		}
 	})
 }
+
+// The PUT has waited at a paused node, or has passed its checks before the pause.
+func TestAbandonedWriteDoesNotFollowAConditionalDeleteOfTheAbsentKey(t *testing.T) {
+	t.Parallel()
+	for _, isVersioned := range []bool{false, true} {
+		runDefaultFixture(t, func(f *fixture) {
+			if isVersioned {
+				f.enableVersioning()
+			}
+			deleteIfPresent := func() {
+				f.expectError(f.store.DeleteIf(f.Context(), testBucket, "key", func(*record.Record) error { return ErrNotFound }), ErrNotFound)
+			}
+			putObject := func(ctx context.Context) error {
+				_, err := f.store.Put(ctx, testBucket, "key", nil, newBody(newData(1)))
+				return err
+			}
+			abandoned := f.newAbandonedContext()
+			deleteIfPresent()
+			f.expectError(putObject(abandoned), quorum.ErrOvertaken)
+			_ = f.runWithHeldMessages(func(envelope rpctest.Envelope) bool { return decodeCommit(envelope) != nil }, func() error { return putObject(f.Context()) }, deleteIfPresent)
+			f.expectAbsent("key")
+			if entries := f.examineRecords(ExaminedEntry); len(entries) != 0 {
+				f.Fatalf("expected no marker, actual %v", entries)
+			}
+		})
+	}
+}

@@ -78,7 +78,7 @@ type versionRemoval struct {
 	head    quorum.Target
 	id      record.VersionID
 
-	// confirm, if set, is called between the reservation and the commit of the deletion of the entry. Its error is returned.
+	// confirm, if set, is called between the promise and the commit of the deletion of the entry. Its error is returned.
 	// entryVersion is then the only record of the entry that the removal deletes.
 	confirm      func(context.Context) error
 	entryVersion record.Version
@@ -188,7 +188,9 @@ func (r *versionRemoval) removeEntry(ctx context.Context, head *record.Record) e
 	entry.IsRemoval = true
 	if r.confirm != nil {
 		entry.Condition = requireExaminedVersion(r.entryVersion)
-		entry.BeforeCommit = func(ctx context.Context, _ *quorum.Succession) error { return r.confirm(ctx) }
+	}
+	if r.needsAnnouncement() {
+		entry.BeforeCommit = r.confirmAnnouncedDeletion
 	}
 	tombstone, err := client.WriteRecord(ctx, entry, record.KindTombstone, nil)
 	if err != nil {
@@ -196,7 +198,12 @@ func (r *versionRemoval) removeEntry(ctx context.Context, head *record.Record) e
 	}
 	r.mayHaveDeleted = true
 	// Another removal may have chosen the entry for its promotion. It had its promise before that.
-	settled, err := client.SettleKey(ctx, r.head)
+	// An expiry that has counted the version had announced itself before that too.
+	settle := client.SettleAnnouncements
+	if r.confirm != nil {
+		settle = client.SettleKey // That one was due in any order.
+	}
+	settled, err := settle(ctx, r.head)
 	if err != nil || settled.Record.Version == head.Version {
 		return err
 	}
@@ -205,6 +212,26 @@ func (r *versionRemoval) removeEntry(ctx context.Context, head *record.Record) e
 	}
 	stored, err := r.store.readRecord(ctx, entry, diskapi.DetailRecord)
 	if err == nil && stored.Record.Version != tombstone {
+		return errStepOutdated
+	}
+	return err
+}
+
+// needsAnnouncement reports whether the deletion of the entry is valid only for the present state of the key. A marker
+// that has become current must not vanish, and a version that has ceased to be due must not expire.
+func (r *versionRemoval) needsAnnouncement() bool { return r.id.IsMarker || r.confirm != nil }
+
+// confirmAnnouncedDeletion is the quorum.Target.BeforeCommit of an entry, whose promise is the announcement. Whoever replaces the
+// head or removes a version after these checks finds it, and decides the deletion first.
+func (r *versionRemoval) confirmAnnouncedDeletion(ctx context.Context, succession *quorum.Succession) error {
+	if err := succession.AcquirePromise(ctx); err != nil {
+		return err
+	}
+	head, err := r.store.client.SettleKey(ctx, r.head)
+	if err == nil && r.confirm != nil {
+		err = r.confirm(ctx)
+	}
+	if err == nil && head.Record.Kind != record.KindObject {
 		return errStepOutdated
 	}
 	return err
@@ -311,6 +338,15 @@ func (r *versionRemoval) deleteEntryUnderPromise(ctx context.Context, succession
 	// would leave the key with neither the marker nor an object.
 	if !isLive && next.replacesVersion() {
 		return nil
+	}
+	if r.needsAnnouncement() {
+		stored, err := r.store.readRecord(ctx, succession.NewTarget(entryKey), diskapi.DetailRecord)
+		if err == nil && stored.Record.Kind == record.KindObject {
+			err = succession.AnnounceChange(ctx, entryKey, stored)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	r.mayHaveDeleted = true
 	return r.store.writeTombstone(ctx, succession.NewTarget(entryKey))

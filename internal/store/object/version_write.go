@@ -161,8 +161,11 @@ func (s *Store) writeDeleteMarker(ctx context.Context, target quorum.Target) (ma
 		}
 		markerMillis := max(s.client.Now().UnixMilli(), succession.GetSetClockMillis(), succession.NewestMillis+1)
 		marker = record.VersionID{Millis: markerMillis, Tag: uint32(record.GetCounterTick(succession.Counter)), IsMarker: true}
-		summary := record.Summary{ETag: md5.Sum(nil), ModifiedMillis: marker.Millis}
-		err := s.commitInline(ctx, succession.NewTarget(record.GetEntryKey(target.Key, marker)), &summary, new(payloadHeader), new(bytes.Buffer))
+		entryKey, summary := record.GetEntryKey(target.Key, marker), record.Summary{ETag: md5.Sum(nil), ModifiedMillis: marker.Millis}
+		if err := succession.AnnounceChange(ctx, entryKey, nil); err != nil {
+			return err
+		}
+		err := s.commitInline(ctx, succession.NewTarget(entryKey), &summary, new(payloadHeader), new(bytes.Buffer))
 		isMarkerStored = err == nil
 		return err
 	}
