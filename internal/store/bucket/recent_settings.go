@@ -18,6 +18,7 @@ const (
 	// it is acknowledged, so no node has to be told, and no clocks are compared (journal/decisions/writes/bucket-settings.md).
 	settingsLifetime    = time.Second
 	settingsReadTimeout = 5 * time.Second
+	recentBucketTimeout = 250 * time.Millisecond
 	maxRecentCount      = 1024
 	// Unauthorized callers may start this many reads a second. Invented names have a limit of their own, so that
 	// they do not exclude the buckets that this node has seen.
@@ -74,11 +75,26 @@ func (s *Store) GetRecentSettings(ctx context.Context, name string, isAuthorized
 	return current.settings, current.err
 }
 
+// WithRecentBucket is WithBucket for an operation that may ask no disk, and so would never meet the fence of a deletion.
+// It passes no bucket that was deleted over settingsLifetime ago, unless its record cannot be read within recentBucketTimeout.
+func (s *Store) WithRecentBucket(ctx context.Context, name string, operation func(Bucket) error) error {
+	readContext, cancel := context.WithTimeout(ctx, recentBucketTimeout)
+	defer cancel()
+	_, _ = s.GetRecentSettings(readContext, name, true) // The read outlasts readContext, and serves the next caller.
+	return s.WithBucket(ctx, name, operation)
+}
+
+// readSettings also drops a cached bucket that has been deleted.
 func (s *Store) readSettings(ctx context.Context, name string) settingsRead {
 	ctx, cancel := context.WithTimeout(ctx, settingsReadTimeout)
 	defer cancel()
 	read := settingsRead{expiryTime: time.Now().Add(settingsLifetime)}
-	if current, err := s.Get(ctx, name); err == nil {
+	cached, isCached := s.cache.Load(name)
+	current, err := s.Get(ctx, name)
+	if isCached && (errors.Is(err, ErrNotFound) || err == nil && current.ID != cached.(cachedBucket).ID) {
+		s.cache.CompareAndDelete(name, cached)
+	}
+	if err == nil {
 		read.settings, read.exists = current.Settings, true
 	} else if !errors.Is(err, ErrNotFound) {
 		read, _ = s.recentSettings.reads.Peek(name)

@@ -46,7 +46,7 @@ func (s *Store) raiseModifiedTime(summary *record.Summary, write *quorum.Write) 
 	if !mayChange {
 		return
 	}
-	chosen := chooseModifiedMillis(summary.ModifiedMillis, priorMillis, max(s.client.Now().UnixMilli(), write.GetSetClockMillis()), write.GetKeyIdleTime())
+	chosen := chooseModifiedMillis(summary.ModifiedMillis, priorMillis, max(s.client.Now().UnixMilli(), write.GetSetClockMillis()), write.GetKeyQuietTime())
 	fraction, leadSeconds := chosen%millisPerSecond, chosen/millisPerSecond-priorMillis/millisPerSecond
 	// The disks learn a raised time only at its commit. So both the raised write and one that overlaps it may share the next second.
 	if leadSeconds == 0 || chosen != summary.ModifiedMillis || leadSeconds == 1 && write.HasPendingPredecessor() {

@@ -3,10 +3,12 @@ package object
 import (
 	"context"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/testkit/slowtest"
 )
@@ -200,4 +202,23 @@ func TestDateOfAConcurrentPutIsNotUnique(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowUploadsThatEndTogetherKeepTheNullVersion(t *testing.T) {
+	t.Parallel()
+	runDefaultFixture(t, func(f *fixture) {
+		time.Sleep(time.Minute)
+		var uploads sync.WaitGroup
+		for index := range 10 {
+			uploads.Go(func() {
+				_, _ = f.store.Put(f.newWaitingClientContext(), testBucket, "key", nil, newHookedBody(newData(1<<20), func() error {
+					time.Sleep(3*time.Second + time.Duration(index)*20*time.Millisecond)
+					return nil
+				}))
+			})
+		}
+		uploads.Wait()
+		f.enableVersioning()
+		f.expectVersion(record.VersionID{}, newData(1<<20))
+	})
 }

@@ -50,11 +50,15 @@ func getUploadRollup(id record.BucketID, query UploadQuery) record.Rollup {
 
 func (s *Store) scanUploads(ctx context.Context, current bucket.Bucket, query UploadQuery) (*UploadPage, error) {
 	start := newUploadKey(current.ID, query.Prefix)
-	end := record.PrefixEnd(start)
+	prefix, end := start, record.PrefixEnd(start)
 	if marker := newUploadKey(current.ID, query.KeyMarker) + record.NameTerminator; query.UploadIDMarker != "" {
 		start = max(start, record.Successor(marker+record.Key(query.UploadIDMarker)))
 	} else {
 		start = max(start, record.PrefixEnd(marker))
+	}
+	if start >= end {
+		// No upload is in this range either. Its scan reveals a deleted bucket and a set without a quorum (I3).
+		start, end = prefix, record.Successor(prefix)
 	}
 	rollup := record.Rollup{Offset: len(query.Prefix), Delimiter: []byte(query.Delimiter)}
 	page, batchSize := &UploadPage{}, max(query.Limit, 0)+1

@@ -9,6 +9,8 @@ import (
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/disk/disktest"
+	"shardwalk/internal/replication/quorum"
+	"shardwalk/internal/store/bucket"
 )
 
 func TestListPartsMakesNoCallForEachPart(t *testing.T) {
@@ -63,5 +65,24 @@ func TestListUploadsSkipsCommonPrefixes(t *testing.T) {
 		if f.check(err); len(page.Uploads) != uploadCount {
 			t.Fatalf("expected %d uploads, actual %d", uploadCount, len(page.Uploads))
 		}
+	})
+}
+
+func TestUploadListingBeyondItsPrefixChecksTheBucketAndTheQuorum(t *testing.T) {
+	t.Parallel()
+	runFixture(t, disktest.Options{SetSize: 4, Parity: 1}, Options{}, func(f *fixture) {
+		f.createUpload("a")
+		query := UploadQuery{Prefix: "a", KeyMarker: "z", Limit: 10}
+		page, err := f.store.ListUploads(f.Context(), testBucket, query)
+		if f.check(err); len(page.Uploads) != 0 {
+			f.Fatalf("expected no upload, actual %v", page.Uploads)
+		}
+		f.dropRequests(diskapi.Scan.ID, 0b11)
+		_, err = f.store.ListUploads(f.Context(), testBucket, query)
+		f.expectError(err, quorum.ErrNoQuorum)
+		f.Network.SetFilter(nil)
+		f.check(f.newGateway(Options{}).options.Buckets.Delete(f.Context(), testBucket))
+		_, err = f.store.ListUploads(f.Context(), testBucket, query)
+		f.expectError(err, bucket.ErrNotFound)
 	})
 }
