@@ -87,7 +87,7 @@ func (b *batch) getAnnouncements(head record.Key) (announcements []diskapi.Annou
 // getPromiseCutoff returns the highest counter for which the disk declines the promise of request. prior is the promise of its key.
 func (b *batch) getPromiseCutoff(request *diskapi.InspectKeyRequest, prior record.Promise) (uint64, error) {
 	head := record.GetHeadKey(request.Key)
-	if head == request.Key || !record.IsConditionalCounter(request.Promise.Counter) {
+	if head == "" || !record.IsConditionalCounter(request.Promise.Counter) {
 		return prior.GetCutoff(), nil
 	}
 	// The holder of a later promise on the head has not seen this announcement.

@@ -59,15 +59,6 @@ func GetEntryKey(head Key, id VersionID) Key {
 // GetRetiredIDKey returns the key of the record that keeps later versions newer than a removed one. entryKey may also be a prefix.
 func GetRetiredIDKey(entryKey Key) Key { return Key(SpaceRetiredID) + entryKey[1:] }
 
-// GetHeadKey returns the key of the head that the entry key belongs to. For any other key it returns key.
-func GetHeadKey(key Key) Key {
-	if key.Space() != SpaceObject || !IsEntryName(key.Name()) {
-		return key
-	}
-	bucket, name := getHead(key.Bucket(), key.Name())
-	return NewKey(SpaceObject, bucket, name)
-}
-
 // getHead returns the bucket and the key of the object that an entry belongs to. For any other name it returns its arguments.
 func getHead(bucket BucketID, name string) (BucketID, string) {
 	if !IsEntryName(name) {

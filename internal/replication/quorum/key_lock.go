@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -34,7 +35,7 @@ type keyLock struct {
 
 // newKeyLock returns the lock of key. The entries of a versioned key share that of their head.
 func (c *Client) newKeyLock(set layout.SetIndex, key record.Key) *keyLock {
-	return &keyLock{client: c, set: set, key: record.GetHeadKey(key), requestID: NewRequestID()}
+	return &keyLock{client: c, set: set, key: cmp.Or(record.GetHeadKey(key), key), requestID: NewRequestID()}
 }
 
 // request sends diskapi.LockJoin or diskapi.LockWait, updates isHeld, and returns diskapi.LockKeyReply.GrantedCounter.

@@ -46,30 +46,6 @@ func (s *expiryScript) hasVersion(id record.VersionID) bool {
 	return true
 }
 
-// The commits of the marker arrive after the next write. TestMarkerOfAFailedDeleteDoesNotOutlastTheNextWrite has the other order.
-func TestKnownBugLateMarkerOfAFailedDeleteJoinsTheHistory(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runExpiryScript(t, topology3Plus1, true, func(s *expiryScript) {
-		s.putVersion(scriptKey)
-		s.setRules(matchCommits(rpctest.Hold, func(e rpctest.Envelope, request *diskapi.CommitRequest) bool {
-			_, id, isEntry := record.ParseEntryName(request.Key.Name())
-			return isEntry && id.IsMarker
-		}))
-		ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
-		defer cancel()
-		if _, err := s.getProcess(4).Objects.DeleteObject(ctx, expiryBucket, scriptKey, nil); err == nil {
-			t.Fatal("expected the DELETE to fail")
-		}
-		next := s.putVersion(scriptKey)
-		s.setRules()
-		time.Sleep(time.Second)
-		s.removeVersion(scriptKey, next)
-		violation = s.checkObject("the removal of the next write has uncovered the marker of the failed DELETE")
-	})
-	knownbug.ReportOutcome(t, "versions-late-marker", violation)
-}
-
 // Releases before 0.4.0 stored the time of the gateway. This one stores the same record only if every clock is behind.
 func TestKnownBugObjectOfASlowGatewayOfAnEarlierReleaseExpiresEarly(t *testing.T) {
 	t.Parallel()
@@ -102,25 +78,6 @@ func TestKnownBugBlockSnapshotAppliesItsLifecycleRules(t *testing.T) {
 		violation = s.checkObject("a rule that was removed after the snapshot has deleted the object")
 	})
 	knownbug.ReportOutcome(t, "expiry-snapshot", violation)
-}
-
-// TestStalledExpiryKeepsNewerVersionCount stalls the expiry before its last check.
-func TestKnownBugExpiryCommitsAfterTheRemovalOfANewerVersion(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runExpiryScript(t, topology3Plus1, true, func(s *expiryScript) {
-		s.setLifecycle(keepOneRule)
-		ids := []record.VersionID{s.putVersion(scriptKey), s.putVersion(scriptKey), s.putVersion(scriptKey)}
-		s.advanceClocks(dueAge)
-		s.runStalledScan(diskapi.Commit.ID, func() {
-			s.removeVersion(scriptKey, ids[1])
-			s.expectVersions(scriptKey, ids, ids[0], ids[2])
-		})
-		if !s.hasVersion(ids[0]) {
-			violation = errors.New("the only noncurrent version has expired, although NewerNoncurrentVersions is 1")
-		}
-	})
-	knownbug.ReportOutcome(t, "expiry-newer-count", violation)
 }
 
 // The new rules are decided, and the fence of the old ones reaches no disk.
