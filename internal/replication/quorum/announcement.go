@@ -56,15 +56,15 @@ func (w *Write) decideAnnouncements(ctx context.Context, succession *Succession,
 			return false, err
 		}
 		// The write may have to delete the entry, which needs a counter above that of its reproposal.
-		if current.Record.Version.Counter < counter && record.GetReproposalCounter(counter) > succession.Counter {
+		if !current.hasReached(counter) && record.GetReproposalCounter(counter) > succession.Counter {
 			mayCommit = false
 		}
 	}
 	return mayCommit, nil
 }
 
-// SettleAnnouncements is SettleKey for a head, and also returns only once no change of its entries that was announced
-// before the call can still take effect. target must have IsRemoval.
+// SettleAnnouncements returns a confirmed record of a head that no write with an earlier promise can still replace. No change
+// of its entries that was announced before the call can take effect afterwards either. target must have IsRemoval.
 func (c *Client) SettleAnnouncements(ctx context.Context, target Target) (*ReadResult, error) {
 	inspected, err := c.inspectWithoutPromise(ctx, target)
 	if err != nil {
@@ -83,11 +83,16 @@ func (c *Client) SettleAnnouncements(ctx context.Context, target Target) (*ReadR
 func (c *Client) settleCounter(ctx context.Context, set layout.SetIndex, key record.Key, promisedCounter uint64, timeout time.Duration) (*ReadResult, error) {
 	for start := time.Now(); ; waitBeforePoll(ctx, start) {
 		current, err := c.Read(ctx, set, key, diskapi.DetailRecord)
-		if err != nil || max(current.Record.Version.Counter, current.Floor) >= promisedCounter {
+		if err != nil || current.hasReached(promisedCounter) {
 			return current, err
 		}
 		if time.Since(start) >= timeout {
 			return current, c.ExcludeCounter(ctx, set, key, &current.Record, promisedCounter)
 		}
 	}
+}
+
+// hasReached reports whether no write of promisedCounter can still replace the record.
+func (r *ReadResult) hasReached(promisedCounter uint64) bool {
+	return max(r.Record.Version.Counter, r.Floor) >= promisedCounter
 }

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,14 +121,21 @@ func (c *Client) ReadNewestVersionMillis(ctx context.Context, target Target) (in
 	return inspected.newestVersionMillis, err
 }
 
-// SettleKey returns a confirmed record of the key that no write with an earlier promise can still replace. It waits for
-// such a write, and then excludes it.
-func (c *Client) SettleKey(ctx context.Context, target Target) (*ReadResult, error) {
-	inspected, err := c.inspectWithoutPromise(ctx, target)
+// SettleKey returns a confirmed record of the key of target that no write with an earlier promise can still replace. If there is
+// such a write, it releases the lock, waits for that write or excludes it, and fails with ErrSourceChanged.
+func (s *Succession) SettleKey(ctx context.Context, target Target) (*ReadResult, error) {
+	client := s.write.client
+	inspected, err := client.inspectWithoutPromise(ctx, target)
 	if err != nil {
 		return nil, err
 	}
-	return c.settleCounter(ctx, target.Set, target.Key, inspected.highestPromise, pendingWriteTimeout)
+	current, err := client.Read(ctx, target.Set, target.Key, diskapi.DetailRecord)
+	if err != nil || current.hasReached(inspected.highestPromise) {
+		return current, err
+	}
+	s.ReleaseLock() // The next write of the key decides that one sooner.
+	_, err = client.settleCounter(ctx, target.Set, target.Key, inspected.highestPromise, pendingWriteTimeout)
+	return nil, cmp.Or(err, ErrSourceChanged)
 }
 
 // ReencodeObject reproposes source, which gives it the shards that I1 requires of the disks that are available now. It returns

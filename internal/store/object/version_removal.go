@@ -193,17 +193,13 @@ func (r *versionRemoval) removeEntry(ctx context.Context, head *record.Record) e
 		entry.BeforeCommit = r.confirmAnnouncedDeletion
 	}
 	tombstone, err := client.WriteRecord(ctx, entry, record.KindTombstone, nil)
-	if err != nil {
+	// Any promotion of an expired version has decided its announcement first, and another expiry was due in either order.
+	if err != nil || r.confirm != nil {
 		return err
 	}
-	r.mayHaveDeleted = true
 	// Another removal may have chosen the entry for its promotion. It had its promise before that.
-	// An expiry that has counted the version had announced itself before that too.
-	settle := client.SettleAnnouncements
-	if r.confirm != nil {
-		settle = client.SettleKey // That one was due in any order.
-	}
-	settled, err := settle(ctx, r.head)
+	// So had an expiry that has counted the version.
+	settled, err := client.SettleAnnouncements(ctx, r.head)
 	if err != nil || settled.Record.Version == head.Version {
 		return err
 	}
@@ -224,13 +220,22 @@ func (r *versionRemoval) needsAnnouncement() bool { return r.id.IsMarker || r.co
 // confirmAnnouncedDeletion is the quorum.Target.BeforeCommit of an entry, whose promise is the announcement. Whoever replaces the
 // head or removes a version after these checks finds it, and decides the deletion first.
 func (r *versionRemoval) confirmAnnouncedDeletion(ctx context.Context, succession *quorum.Succession) error {
+	// Safety needs only the second check. The first avoids an announcement without a commit, for which other requests would wait.
+	if err := r.requireLiveHead(ctx, succession); err != nil {
+		return err
+	}
 	if err := succession.AcquirePromise(ctx); err != nil {
 		return err
 	}
-	head, err := r.store.client.SettleKey(ctx, r.head)
-	if err == nil && r.confirm != nil {
-		err = r.confirm(ctx)
+	if err := r.requireLiveHead(ctx, succession); err != nil || r.confirm == nil {
+		return err
 	}
+	return r.confirm(ctx)
+}
+
+// requireLiveHead fails unless the key has a current object that no write with an earlier promise can still replace.
+func (r *versionRemoval) requireLiveHead(ctx context.Context, succession *quorum.Succession) error {
+	head, err := succession.SettleKey(ctx, r.head)
 	if err == nil && head.Record.Kind != record.KindObject {
 		return errStepOutdated
 	}

@@ -20,7 +20,7 @@ var _ = registerMutations([]mutation{
 		{"disk/promises.go", "max(prior.GetCutoff(), headPromise.GetCutoff())", "min(prior.GetCutoff(), headPromise.GetCutoff())"},
 	}},
 	{"a removal ignores announced expiries", "TestExpiryDoesNotCommitAfterTheRemovalOfANewerVersion", []sourceEdit{
-		{versionRemovalFile, "settle := client.SettleAnnouncements", "settle := client.SettleKey"},
+		{"replication/quorum/announcement.go", "range inspected.announced {", "range map[record.Key]uint64(nil) {"},
 	}},
 })
 

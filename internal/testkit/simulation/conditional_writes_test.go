@@ -357,17 +357,22 @@ func TestSelfCopyDoesNotChangeACheckedETag(t *testing.T) {
 		"conditional":   (*client).copyOntoItselfIf,
 		"unconditional": func(c *client, key string, _ precondition) history.Operation { return c.copyFrom(key, mainBucket, key) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
-				s.strict.uploadObject(scriptKey)
-				source := s.strict.readPrecondition(scriptKey)
-				resume := s.stallCommit(func(c *client) history.Operation { return copyObject(c, scriptKey, source) })
-				s.expectOutcome(s.strict.putObjectIf(scriptKey, source), applied)
-				if copied := resume(); copied.Succeeded() && copied.Value == source.value {
-					s.test.Error("expected no copy of the object whose ETag the other write has checked")
-				}
+		for _, isOverwritten := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",isOverwritten=", isOverwritten), func(t *testing.T) {
+				runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
+					s.strict.uploadObject(scriptKey)
+					source := s.strict.readPrecondition(scriptKey)
+					resume := s.stallCommit(func(c *client) history.Operation { return copyObject(c, scriptKey, source) })
+					s.expectOutcome(s.strict.putObjectIf(scriptKey, source), applied)
+					if isOverwritten {
+						s.strict.putObject(scriptKey) // The copy then no longer sees the conditional write.
+					}
+					if copied := resume(); copied.Succeeded() && copied.Value == source.value {
+						s.test.Error("expected no copy of the object whose ETag the other write has checked")
+					}
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ var _ = registerMutations([]mutation{
 		{versionRemovalFile, "err == nil && (isLive || expected.replacesVersion()) {", "false {"},
 	}},
 	{"a removal ignores a pending promotion", "TestStalledPromotionDoesNotReviveARemovedVersion", []sourceEdit{
-		{"replication/quorum/announcement.go", ">= promisedCounter {", ">= promisedCounter&0 {"},
+		{"replication/quorum/announcement.go", ">= promisedCounter", ">= promisedCounter&0"},
 	}},
 	{"a removed id is not retired", "TestRemovedIDIsNotReusedAfterAFastClock", []sourceEdit{
 		{versionRemovalFile, "next.isNewest && !r.id.IsNull()", "next.isNewest && false"},

@@ -1,0 +1,23 @@
+# A failed write destroyed the version `null` after the enabling
+
+Found by an independent model's test of 0.4.0.
+
+## How it showed
+
+A gateway died when its PUT or DELETE had committed on one disk, which was then cut off. Versioning was enabled, and the version `null` was read. When the disk returned, 8 of 8 such versions were gone or had other content.
+
+## Cause
+
+The fence refuses only commits. Healing and write-backs still spread a record of the fenced generation, which archives nothing.
+
+## Fix
+
+The enabling first copies every record to all disks of each set in which the bucket has an object, and retires the disks that stay absent. [The decision](../../decisions/writes/enabling-and-failed-writes.md) has the options, and what remains.
+
+## Test
+
+`TestFailedWriteDoesNotReplaceTheNullVersion` and `TestEnablingOfAnEmptyBucketRetiresNoDisk`.
+
+## Cost
+
+With a disk absent, the enabling of a bucket with objects takes 8 s longer, and that disk compares all records when it returns. While a disk catches up, it waits for up to 25 s and then gets 503.
