@@ -22,4 +22,4 @@ Keys that 0.4.0 has left in this state open unchanged. Any write of the key, or 
 
 ## Cost
 
-At 6+2, the removal of an older marker takes 64 calls instead of 34, and that of the newest 136 instead of 106. Both queue for the key's lock.
+At 6+2, the removal of an older marker takes 78 calls instead of 34, and that of the newest 150 instead of 106. Both queue for the key's lock.

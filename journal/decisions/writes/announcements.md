@@ -59,8 +59,8 @@ The review's three scripts and those of the bugs held in three runs each.
 | versioned overwrite; PUT over a marker | 48; 32 | 48; 32 |
 | versioned DELETE | 62 | 70 |
 | removal of an older object | 34 | 34 |
-| removal of an older marker | 34 | 64 |
-| removal of the newest marker | 106 | 136 |
+| removal of an older marker | 34 | 78 |
+| removal of the newest marker | 106 | 150 |
 | expiry of a version | 62 | 76 |
 
 The reply to an inspection has a new field, which needs RPC protocol 7. The stored format is unchanged.
