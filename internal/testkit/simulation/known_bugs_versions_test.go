@@ -37,15 +37,6 @@ func (s *expiryScript) checkObject(description string) error {
 	return nil
 }
 
-func (s *expiryScript) hasVersion(id record.VersionID) bool {
-	_, err := s.getObjects().HeadVersion(s.ctx, expiryBucket, scriptKey, &id)
-	if _, isAbsent := errors.AsType[*object.NoSuchVersionError](err); isAbsent {
-		return false
-	}
-	s.requireNoError(err)
-	return true
-}
-
 // Releases before 0.4.0 stored the time of the gateway. This one stores the same record only if every clock is behind.
 func TestKnownBugObjectOfASlowGatewayOfAnEarlierReleaseExpiresEarly(t *testing.T) {
 	t.Parallel()

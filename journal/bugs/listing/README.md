@@ -4,6 +4,8 @@
 | --- | --- |
 | [A4](A4.md) | five paused neighbors looked like a slow network |
 | [A5](A5.md) | a barrier misjudged the state of the feed |
+| [blocks-1](blocks-1.md) | a grant of a deleted bucket still returned its objects |
+| [blocks-3](blocks-3.md) | ListMultipartUploads beyond its prefix answered 200 without a quorum |
 | [C10](C10.md) | a page behind many tombstones could fail with every retry (the delay remains) |
 | [C19](C19.md) | long keys multiplied the memory of a change feed |
 | [core-4](core-4.md) | after a short stall, a wrong clock again refuses fresh tokens |

@@ -16,6 +16,7 @@
 | [delays-2](delays-2.md) | the token of a relayed probe reached an nginx that passes on `Connection` |
 | [delays-3](delays-3.md) | behind a load balancer, timeouts of 2 to 2.5 s are unprotected, and a skewed clock causes refusals (open) |
 | [drives-2](drives-2.md) | a rolling restart still failed slow uploads |
+| [expiry-newer-count](expiry-newer-count.md) | a version expired after it had ceased to be due |
 | [gaps-1](gaps-1.md) | a re-encode that retried a read leaked its buffer |
 | [growth-16](growth-16.md) | a large PUT got 503 at its end after a rolling restart or a move |
 | [history-1](history-1.md) | a write that the proxy gave up commits after a partition |
@@ -28,6 +29,9 @@
 | [leads-2](leads-2.md) | after a future date is corrected, every write is refused |
 | [leads-3](leads-3.md) | a pause deleted the shards of a download |
 | [leads-10](leads-10.md) | on two or three nodes, one wrong clock deletes multipart uploads |
+| [markers-1](markers-1.md) | a failed write destroyed the version `null` after the enabling |
+| [markers-2](markers-2.md) | an abandoned PUT took effect after a conditional DELETE got 204 |
+| [markers-3](markers-3.md) | an object from before the enabling had an id instead of `null` |
 | [objects-1](objects-1.md) | an abandoned PUT lands in a bucket that was created again |
 | [objects-2](objects-2.md) | batch deletes refuse keys that nobody else writes |
 | [objects-3](objects-3.md) | the disks deleted the first stripes of a slow upload |
@@ -41,6 +45,12 @@
 | [prepares-1](prepares-1.md) | read errors counted as proof that a write had never committed |
 | [probes-1](probes-1.md) | a distant proxy reset its own writes |
 | [proxied-setting](proxied-setting.md) | an abandoned PutBucketCors set its rules on a later bucket |
+| [races-1](races-1.md) | an abandoned removal of `null` destroyed a later PUT |
+| [races-2](races-2.md) | a self-copy of the version `null` undid a concurrent write |
+| [races-3](races-3.md) | expiry deleted an object whose self-copy got 200 |
+| [races-4](races-4.md) | an abandoned write replaced a later removal by id |
+| [races-5](races-5.md) | an abandoned DeleteBucket undid later settings |
+| [races-6](races-6.md) | the marker of a failed DELETE joined the history after later writes |
 | [registers-1](registers-1.md) | two concurrent PUTs share a date that counts as unique |
 | [registers-2](registers-2.md) | after a lost SYN-ACK, a proxy's small write is refused as delayed |
 | [registers-3](registers-3.md) | a multipart copy onto itself got 503 when it met a purge |
@@ -51,8 +61,10 @@
 | [requests-1](requests-1.md) | modification times that fall, stand still or hide an overwrite |
 | [requests-3](requests-3.md) | If-Modified-Since gets a stale 304 after a long upload |
 | [requests-4](requests-4.md) | a retransmitted DELETE passes a load balancer |
+| [review-1](review-1.md) | a write failed because of its own attempt under earlier lifecycle rules |
 | [rewrites-1](rewrites-1.md) | six regressions and a gap of the write fixes |
 | [rewrites-5](rewrites-5.md) | a proxy that is cut off and paused after congestion delivers an abandoned write |
+| [spec-2](spec-2.md) | DeleteObjects with an empty `VersionId` deleted the current object |
 | [suspects-1](suspects-1.md) | a repeated promise deleted a shard of an acknowledged object |
 | [suspects-2](suspects-2.md) | a multipart upload takes effect twice |
 | [suspects-7](suspects-7.md) | a contested key was unreadable without space for its reproposal |
@@ -65,3 +77,6 @@
 | [version-leftovers](version-leftovers.md) | interrupted requests left wrong entries in a key's history |
 | [promotion-clock](promotion-clock.md) | lifecycle expiry hides a version that a slow gateway has just made current |
 | [own-decision](own-decision.md) | a completion was refused by its own decision |
+| [versions-3](versions-3.md) | versions that expired during a change of the rules were in no log |
+| [versions-7](versions-7.md) | two removals left a key with neither an object nor a marker |
+| [versions-8](versions-8.md) | a stale bucket record gave 403 for an ordinary delete |

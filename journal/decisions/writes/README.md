@@ -13,6 +13,9 @@
 | [conditional-writes](conditional-writes.md) | A conditional write is a promise under an advisory lock. |
 | [bucket-settings](bucket-settings.md) | Settings in the bucket record, how nodes learn of a change, and CORS. |
 | [versioning](versioning.md) | Heads and entries, ids that are never reused, the ordered key lock, and large archives. |
+| [announcements](announcements.md) | Late markers and expiries: the prototype that failed, and a promise on the entry. |
+| [enabling-and-failed-writes](enabling-and-failed-writes.md) | Why the enabling of versioning syncs and retires disks. |
+| [request-identity](request-identity.md) | The removal of `null`, and commits across generations of a bucket. |
 | [lifecycle](lifecycle.md) | Fenced rules, the time of a record, and a strict parser. |
 | [ranged-reads](ranged-reads.md) | The header cache, slices of blocks, and inline objects of 512 KiB. |
 | [download-cpu](download-cpu.md) | Fewer copies and calls in large downloads. |
