@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -64,7 +65,11 @@ func loadProxyOptions(ctx context.Context, connection *s3ConnectionFlags, extraP
 		return proxy.Options{}, err
 	}
 	options := proxy.Options{
-		Endpoints: endpoints, Keys: []proxy.Key{{ID: clientConfig.AccessKey, Secret: clientConfig.SecretKey}}, Transport: forward.NewTransport(clientConfig.TLS),
+		Endpoints: endpoints, Keys: []proxy.Key{{ID: clientConfig.AccessKey, Secret: clientConfig.SecretKey}},
+		Transport: forward.NewReloadingTransport(clientConfig.TLS, func() (*tls.Config, error) {
+			reloaded, _, _, err := connection.loadConfig(ctx)
+			return reloaded.TLS, err
+		}),
 	}
 	for _, profile := range extraProfiles {
 		extra, _, err := (&s3ConnectionFlags{endpoints: endpoints, profile: strings.TrimSpace(profile)}).loadAWSConfig(ctx)

@@ -36,6 +36,12 @@ func GetRequestOwner(ctx context.Context) string {
 	return ""
 }
 
+// IsEvictable reports whether the request of ctx is on a connection of package httpserver, and is not known to be authentic.
+func IsEvictable(ctx context.Context) bool {
+	connection, hasOwner := ctx.Value(ownerKey{}).(ownedConnection)
+	return hasOwner && connection.GetRequestOwner() == ""
+}
+
 // RecordNodeResponse counts httpRequest as authentic if response is the success of an S3 operation. Only a preflight needs no signature for that.
 func RecordNodeResponse(httpRequest *http.Request, response *http.Response) {
 	isAuthentic := response.StatusCode < http.StatusBadRequest && response.Header["X-Amz-Request-Id"] != nil && httpRequest.Method != http.MethodOptions

@@ -109,8 +109,8 @@ type Handler struct {
 	// responseSizes maps the hash of a responseClass to its expected size, or to zero if that is at most slotBytes.
 	responseSizes *lru.Cache[uint64, int]
 	clientClocks  *liveness.ClientClocks
-	// proxyCredentials maps a value of ProxiedHeader to its validity.
-	proxyCredentials *lru.Cache[string, bool]
+	// refusedCredentials maps an invalid value of ProxiedHeader to the time of its next check.
+	refusedCredentials *lru.Cache[string, time.Time]
 	// parsedCORSRules maps a stored CORS document to its rules.
 	parsedCORSRules *lru.Cache[string, []corsRule]
 }
@@ -146,7 +146,7 @@ func NewHandler(options Options) *Handler {
 	handler.Limiter = admission.NewLimiter(poolMetrics, handler.listings, handler.requests, handler.smallWrites, handler.mediumWrites)
 	handler.responseSizes, _ = lru.New[uint64, int](maxResponseClasses) // It fails only for a size below 1.
 	handler.parsedCORSRules, _ = lru.New[string, []corsRule](maxParsedCORSCount)
-	handler.proxyCredentials, _ = lru.New[string, bool](maxProxyCredentials)
+	handler.refusedCredentials, _ = lru.New[string, time.Time](maxProxyCredentials)
 	handler.operations = handler.listOperations()
 	return handler
 }

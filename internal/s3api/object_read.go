@@ -92,10 +92,7 @@ func (h *Handler) headObject(r *request) error {
 func (h *Handler) getObject(r *request) error {
 	var selected selection
 	reader, err := h.options.Objects.GetWithHint(r.ctx, r.bucket, r.key, r.version, r.getRangeHint(), func(info *object.Info) (_ object.Range, err error) {
-		if err := h.continueDownload(r, info); err != nil {
-			return object.Range{}, err
-		}
-		if selected, err = r.selectRange(info); err != nil {
+		if selected, err = h.selectDownloadRange(r, info); err != nil {
 			return selected.Range, err
 		}
 		return selected.Range, h.admitTransfer(r, info)

@@ -24,24 +24,33 @@ const (
 	maxProxyCredentials    = 2048
 	maxCredentialBytes     = 256
 	credentialCheckTimeout = time.Second
+	// credentialRetryDelay bounds the requests that wait for the check of a credential that has not been found valid.
+	credentialRetryDelay = 5 * time.Second
 )
 
 var errContinuedObjectChanged = newError(http.StatusPreconditionFailed, "PreconditionFailed", "The object has changed since the download began.")
 
-// isFromProxy reports whether the sender of r has an access key of its own. A result is kept, because it permits no access.
+// isFromProxy reports whether the sender of r has a valid access key of its own.
 func (h *Handler) isFromProxy(r *request) bool {
 	credential := r.http.Header.Get(ProxiedHeader)
 	if credential == "" || len(credential) > maxCredentialBytes || r.http.ContentLength != 0 {
 		return false
 	}
-	isValid, isKnown := h.proxyCredentials.Peek(credential)
-	if !isKnown {
-		ctx, cancel := context.WithTimeout(r.ctx, credentialCheckTimeout)
-		defer cancel()
-		var err error
-		if isValid, err = h.options.Verifier.VerifyProxyCredential(ctx, credential); err == nil {
-			h.proxyCredentials.Add(strings.Clone(credential), isValid)
-		}
+	retryTime, wasRefused := h.refusedCredentials.Peek(credential)
+	if wasRefused && time.Now().Before(retryTime) {
+		return false
+	}
+	recordRefusal := func() { h.refusedCredentials.Add(strings.Clone(credential), time.Now().Add(credentialRetryDelay)) }
+	if wasRefused {
+		recordRefusal() // The other requests do not wait for this repetition.
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), credentialCheckTimeout)
+	defer cancel()
+	isValid, _ := h.options.Verifier.VerifyProxyCredential(ctx, credential) // A failed check is repeated like a negative one.
+	if !isValid {
+		recordRefusal()
+	} else if wasRefused {
+		h.refusedCredentials.Remove(credential)
 	}
 	return isValid
 }
@@ -58,11 +67,11 @@ func describeVersion(info *object.Info) string {
 	return fmt.Sprintf("%d-%x", info.ModifiedMillis, info.ETag)
 }
 
-// formatContinuation returns continued under an HMAC that also covers the signature of r, in the header or in the query.
+// formatContinuation returns continued under an HMAC that also covers the proxy's credential and the signature of r, in the header or in the query.
 func (h *Handler) formatContinuation(r *request, continued continuation) string {
 	text := fmt.Sprintf("%d %s", continued.startMillis, continued.version)
 	mac := hmac.New(sha256.New, h.options.ContinuationKey[:])
-	mac.Write([]byte(text + "\n" + r.http.Header.Get("Authorization") + "\n" + r.http.URL.RawQuery))
+	mac.Write([]byte(text + "\n" + r.http.Header.Get(ProxiedHeader) + "\n" + r.http.Header.Get("Authorization") + "\n" + r.http.URL.RawQuery))
 	return text + " " + hex.EncodeToString(mac.Sum(nil))
 }
 
@@ -74,7 +83,7 @@ func (h *Handler) parseContinuation(r *request) *continuation {
 	}
 	continued := new(continuation)
 	_, err := fmt.Sscan(token, &continued.startMillis, &continued.version)
-	if err != nil || !hmac.Equal([]byte(token), []byte(h.formatContinuation(r, *continued))) || continued.getAge() > maxContinuationAge {
+	if err != nil || !hmac.Equal([]byte(token), []byte(h.formatContinuation(r, *continued))) || continued.getAge() > maxContinuationAge || !h.isFromProxy(r) {
 		return nil
 	}
 	return continued
@@ -82,12 +91,14 @@ func (h *Handler) parseContinuation(r *request) *continuation {
 
 func (c *continuation) getAge() time.Duration { return time.Since(time.UnixMilli(c.startMillis)) }
 
-// continueDownload precedes any other use of info. It refuses another version than that of a continuation, and gives a proxy the first one.
-func (h *Handler) continueDownload(r *request, info *object.Info) error {
+// selectDownloadRange is selectRange, but first refuses another version than that of a continuation. A proxy gets one with the content.
+func (h *Handler) selectDownloadRange(r *request, info *object.Info) (selection, error) {
 	if r.continued != nil && r.continued.version != describeVersion(info) {
-		return errContinuedObjectChanged
-	} else if r.continued == nil && r.isProxied {
+		return selection{}, errContinuedObjectChanged
+	}
+	selected, err := r.selectRange(info)
+	if err == nil && r.continued == nil && r.isProxied {
 		r.header[ContinuationHeader] = []string{h.formatContinuation(r, continuation{r.stream.createdAt.UnixMilli(), describeVersion(info)})}
 	}
-	return nil
+	return selected, err
 }

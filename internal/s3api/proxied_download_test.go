@@ -37,7 +37,7 @@ func TestContinuationExtendsOnlyItsOwnDownload(t *testing.T) {
 		var handler *Handler
 		info := new(object.Info)
 		handler = newTestHandler(1, func(r *request) error {
-			if err := handler.continueDownload(r, info); err != nil {
+			if _, err := handler.selectDownloadRange(r, info); err != nil {
 				return err
 			}
 			return r.writeBody(http.StatusOK, nil)
@@ -56,8 +56,15 @@ func TestContinuationExtendsOnlyItsOwnDownload(t *testing.T) {
 		if token := send(download, ProxiedHeader, "true", http.StatusOK); token != "" {
 			t.Error("a client without a key has received a continuation")
 		}
-		token := send(download, ProxiedHeader, sigv4.NewProxyCredential("reader", testSecret), http.StatusOK)
+		direct, credential := download.Clone(t.Context()), sigv4.NewProxyCredential("reader", testSecret)
+		download.Header.Set(ProxiedHeader, credential)
+		other.Header.Set(ProxiedHeader, credential)
+		if token := send(download, "If-None-Match", "*", http.StatusNotModified); token != "" {
+			t.Error("a response without content has a continuation")
+		}
+		token := send(download, ProxiedHeader, credential, http.StatusOK)
 		time.Sleep(time.Hour)
+		send(direct, ContinuationHeader, token, http.StatusForbidden)
 		send(download, ContinuationHeader, "", http.StatusForbidden)
 		send(download, ContinuationHeader, token, http.StatusOK)
 		send(other, ContinuationHeader, token, http.StatusForbidden)
@@ -66,5 +73,25 @@ func TestContinuationExtendsOnlyItsOwnDownload(t *testing.T) {
 		info.ModifiedMillis--
 		time.Sleep(maxContinuationAge)
 		send(download, ContinuationHeader, token, http.StatusForbidden)
+	})
+}
+
+func TestInvalidProxyCredentialIsCheckedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys, handler := sigv4.StaticKeys{"proxy": {Secret: "old"}}, newTestHandler(1, nil)
+		handler.options.Verifier = sigv4.NewVerifier(sigv4.Options{Keys: keys})
+		isFromProxy := func(secret string) bool {
+			return handler.isFromProxy(&request{ctx: t.Context(), http: &http.Request{Header: http.Header{ProxiedHeader: {sigv4.NewProxyCredential("proxy", secret)}}}})
+		}
+		if isFromProxy("new") {
+			t.Error("a wrong secret is accepted")
+		}
+		keys["proxy"] = sigv4.Key{Secret: "new", Reload: sigv4.StaticKeys{"proxy": {Secret: "rotated"}}.LookupKey}
+		if time.Sleep(5 * time.Second); !isFromProxy("new") || !isFromProxy("rotated") {
+			t.Error("a secret that has become valid is refused")
+		}
+		if clear(keys); isFromProxy("new") {
+			t.Error("a revoked key is accepted")
+		}
 	})
 }

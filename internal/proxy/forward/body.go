@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/ticket"
+	"shardwalk/internal/s3api"
 )
 
 const (
@@ -68,6 +69,10 @@ func (b *requestBody) attach(upstream, original *http.Request) {
 	upstream.ContentLength = original.ContentLength
 	if !b.isBuffered {
 		upstream.Body, upstream.TransferEncoding = b.newAttemptReader(), original.TransferEncoding
+		// A node then refuses a wrong signature at once, before any progress of the body has protected the connection.
+		if s3api.IsEvictable(original.Context()) {
+			upstream.Header["Expect"] = []string{"100-continue"}
+		}
 		return
 	}
 	delete(upstream.Header, "Expect") // A node restores it if it is signed.

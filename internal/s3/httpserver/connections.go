@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ type connectionLimiter struct {
 	// largestOwner is the owner that had the most connections at countTime, which belongs to the accept loop.
 	largestOwner atomic.Value
 	countTime    time.Time
+	// stalled has what remains of the result of listStalledConnections at countTime. It belongs to the accept loop too.
+	stalled []stalledConnection
 
 	mutex sync.Mutex // guards the fields below
 	// connections has the admitted connections. The value is nil while a request is active.
@@ -54,6 +57,11 @@ type connectionKey struct{}
 type inactiveConnection struct {
 	connection net.Conn
 	since      time.Time
+}
+
+type stalledConnection struct {
+	connection net.Conn
+	stallTime  time.Duration
 }
 
 func newConnectionLimiter(limit int) *connectionLimiter {
@@ -100,10 +108,12 @@ func (l *connectionLimiter) acquireSlot() bool {
 		if time.Since(l.countTime) >= minEvictionAge/10 {
 			l.countTime = time.Now()
 			l.largestOwner.Store(l.findLargestOwner())
-			l.evictStalledRequests()
+			l.stalled = l.listStalledConnections()
 		}
-		if len(l.slots) == cap(l.slots) {
-			l.evictOldest(minEvictionAge)
+		// A proxy cannot tell a stalled request from the slow upload of a key that it lacks. So an idle connection goes
+		// first, unless the connections without an owner are the most.
+		if l.largestOwner.Load() != "" || !l.evictStalledRequest() {
+			_ = l.evictOldest(minEvictionAge) || l.evictStalledRequest()
 		}
 		select {
 		case l.slots <- struct{}{}:
@@ -166,15 +176,32 @@ func (l *connectionLimiter) evictOldest(minAge time.Duration) bool {
 	return true
 }
 
-// evictStalledRequests closes the connections whose requests are not authenticated, and have waited for their clients for minEvictionAge.
-func (l *connectionLimiter) evictStalledRequests() {
+// listStalledConnections returns those whose requests are not authenticated, and have waited for their clients for minEvictionAge, the longest first.
+func (l *connectionLimiter) listStalledConnections() (stalled []stalledConnection) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	for connection, element := range l.connections {
-		if element == nil && getOwnership(connection).getStallTime() >= minEvictionAge {
-			l.evictLocked(connection)
+		if stallTime := getOwnership(connection).getStallTime(); element == nil && stallTime >= minEvictionAge {
+			stalled = append(stalled, stalledConnection{connection, stallTime})
 		}
 	}
+	l.mutex.Unlock()
+	slices.SortFunc(stalled, func(left, right stalledConnection) int { return cmp.Compare(right.stallTime, left.stallTime) })
+	return stalled
+}
+
+// evictStalledRequest closes the first connection of stalled that is still stalled, and reports whether there was one.
+func (l *connectionLimiter) evictStalledRequest() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.stalled) > 0 {
+		connection := l.stalled[0].connection
+		l.stalled = l.stalled[1:]
+		if element, isAdmitted := l.connections[connection]; isAdmitted && element == nil && getOwnership(connection).getStallTime() >= minEvictionAge {
+			l.evictLocked(connection)
+			return true
+		}
+	}
+	return false
 }
 
 // evictLocked releases the slot at once, because net/http lingers for 500 ms after a request with an unread body.

@@ -186,11 +186,16 @@ func TestSeriesOfUnauthenticatedRequestsLosesItsKeepAlive(t *testing.T) {
 	})
 }
 
-// acceptingNode reads each body, and answers a GET with 1 MiB.
+// acceptingNode reads each body, and answers a GET with 1 MiB. It refuses the key "refused", at once only if the request awaits that.
 type acceptingNode struct{}
 
 func (acceptingNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{"X-Amz-Request-Id": {"1"}}, Body: http.NoBody}
+	if request.URL.Path == "/bucket/refused" {
+		if response.StatusCode, response.Header = http.StatusForbidden, (http.Header{}); request.Header["Expect"] != nil {
+			return response, nil
+		}
+	}
 	if request.Method == http.MethodGet {
 		response.ContentLength, response.Body = 1<<20, io.NopCloser(strings.NewReader(strings.Repeat("x", 1<<20)))
 	}
@@ -244,6 +249,30 @@ func TestForwardedTransfersOfUnknownKeysSurviveAtTheLimit(t *testing.T) {
 		}
 		if waitingCount := len(server.backlog); waitingCount != 0 {
 			t.Errorf("%d connections have not been accepted", waitingCount)
+		}
+	})
+}
+
+func TestRefusedUploadGainsNothingFromItsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startForwarder(t, 1)
+		server.sendText(formatHeader("PUT /bucket/refused", 1<<20, "") + strings.Repeat("x", 40<<10))
+		if status := readStatus(server.sendText(formatHeader("PUT /bucket/key", 0, "")), 2*minEvictionAge); status != http.StatusOK {
+			t.Errorf("a new client got status %d", status)
+		}
+	})
+}
+
+func TestIdleConnectionIsEvictedBeforeASlowUploadOfAnUnknownKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, text := startForwarder(t, 3), formatHeader("PUT /bucket/key", 0, "")
+		readStatus(server.sendText(text), time.Second)
+		readStatus(server.sendText(text), time.Second)
+		upload := server.sendText(formatHeader("PUT /bucket/key", 10, ""))
+		go sendSlowly(upload, "x", 10, minEvictionAge)
+		time.Sleep(5 * minEvictionAge / 2)
+		if newStatus, uploadStatus := readStatus(server.sendText(text), time.Second), readStatus(upload, time.Minute); newStatus != http.StatusOK || uploadStatus != http.StatusOK {
+			t.Errorf("a new client got status %d, and the upload %d", newStatus, uploadStatus)
 		}
 	})
 }

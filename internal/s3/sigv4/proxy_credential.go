@@ -22,9 +22,15 @@ func (v *Verifier) VerifyProxyCredential(ctx context.Context, credential string)
 	if !isWellFormed {
 		return false, nil
 	}
+	matchesKey := func(stored Key) bool {
+		return hmac.Equal([]byte(credential), []byte(NewProxyCredential(accessKeyID, stored.Secret)))
+	}
 	stored, err := v.options.Keys.LookupKey(ctx, accessKeyID)
+	if err == nil && !matchesKey(stored) && stored.Reload != nil {
+		stored, err = stored.Reload(ctx, accessKeyID) // The key may just have been rotated.
+	}
 	if errors.Is(err, ErrUnknownAccessKey) {
 		return false, nil
 	}
-	return err == nil && hmac.Equal([]byte(credential), []byte(NewProxyCredential(accessKeyID, stored.Secret))), err
+	return err == nil && matchesKey(stored), err
 }

@@ -2,11 +2,17 @@ package accesskey
 
 import (
 	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"shardwalk/internal/s3/sigv4"
+	"shardwalk/internal/system/atomicfile"
 )
 
 // hookedRecords calls afterRead between a read and its return.
@@ -28,5 +34,32 @@ func TestLookupThatIsPausedAfterItsReadSeesARevocation(t *testing.T) {
 			time.Sleep(3 * MaxStaleness)
 		})}
 		f.assertLookup(t, f.key.ID, "", sigv4.ErrUnknownAccessKey)
+	})
+}
+
+func TestHungStateVolumeBlocksNoLookup(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "revocations.json")
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(MaxStaleness)
+		f.store.OpenRevocationFile(path)
+		const hangTime = time.Hour
+		var writeCount atomic.Int32
+		f.store.revocations.replaceFile = func(path string, content []byte, mode fs.FileMode) error {
+			if writeCount.Add(1) == 1 {
+				time.Sleep(hangTime)
+				return syscall.ENOSPC
+			}
+			return atomicfile.Replace(path, content, mode)
+		}
+		for range 3 {
+			start := time.Now()
+			if f.assertLookup(t, f.key.ID, f.key.Secret, nil); time.Since(start) >= MaxStaleness {
+				t.Errorf("a lookup took %v of simulated time", time.Since(start))
+			}
+			time.Sleep(hangTime * 2 / 3)
+		}
+		if _, err := os.Stat(path); err != nil {
+			t.Errorf("the failed write was not repeated: %v", err)
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -26,6 +27,8 @@ const (
 	// The record of a key and its entry in the file keep this many replaced secrets.
 	maxStoredSecretHashes, maxSavedSecretHashes = 16, 400
 	reapplyRetryDelay                           = time.Second
+	// saveTimeout bounds the wait of a read for the file, whose volume may hang. Its keys are valid for only MaxStaleness.
+	saveTimeout = time.Second
 )
 
 // revocation says which secrets of a key can never be valid again. Rotations are not ordered, because they may be concurrent.
@@ -47,9 +50,16 @@ type revocationFile struct {
 	// path is empty if nothing is saved.
 	path string
 
-	mutex sync.Mutex // guards byID and the file
+	// replaceFile is atomicfile.Replace, except in tests.
+	replaceFile func(path string, content []byte, mode fs.FileMode) error
+
+	mutex sync.Mutex // guards the fields below
 	// byID and its values are immutable.
 	byID map[string]revocation
+	// isDirty is set while byID has a change that no write has taken, or whose write has failed. hasFailed is set in the second case.
+	isDirty, hasFailed bool
+	// written is nil unless writeChanges runs, which closes it.
+	written chan struct{}
 }
 
 func hashSecret(secret string) uint64 {
@@ -64,7 +74,7 @@ func appendBounded(hashes []uint64, added uint64, maxCount int) []uint64 {
 
 // OpenRevocationFile makes the store keep the revocations and rotations in the file at path. It must precede any other call.
 func (s *Store) OpenRevocationFile(path string) {
-	s.revocations.path = path
+	s.revocations.path, s.revocations.replaceFile = path, atomicfile.Replace
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(content, &s.revocations.byID)
@@ -97,7 +107,13 @@ func (s *Store) readAndRepairKeys(ctx context.Context) (keys map[string]*Key, is
 		return nil, false, err
 	}
 	keys, isCurrent = s.decodeKeys(values), true
-	s.saveRevocations(values, keys, saved)
+	if written := s.saveRevocations(values, keys, saved); written != nil {
+		select {
+		case <-written:
+		case <-time.After(saveTimeout):
+			s.logger.Warn("the revocations of access keys are not saved yet", "path", s.revocations.path, "timeout", saveTimeout.String())
+		}
+	}
 	for id, key := range keys {
 		name := id + disabledSuffix
 		if saved[id].IsRevoked {
@@ -115,7 +131,8 @@ func (s *Store) readAndRepairKeys(ctx context.Context) (keys map[string]*Key, is
 }
 
 // saveRevocations takes the result of a read, and in earlier the file's content from before that read began.
-func (s *Store) saveRevocations(values map[string][]byte, keys map[string]*Key, earlier map[string]revocation) {
+// If the read has changed that content, it returns a channel that is closed after the write.
+func (s *Store) saveRevocations(values map[string][]byte, keys map[string]*Key, earlier map[string]revocation) (written <-chan struct{}) {
 	file := &s.revocations
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
@@ -145,12 +162,35 @@ func (s *Store) saveRevocations(values map[string][]byte, keys map[string]*Key, 
 		}
 		merged[id] = saved
 	}
-	if file.path == "" || !isChanged {
-		return
+	if file.path == "" {
+		return nil
 	}
-	file.byID = merged
-	content, _ := json.Marshal(merged) // No field can fail to encode.
-	if err := errors.Join(os.MkdirAll(filepath.Dir(file.path), 0o700), atomicfile.Replace(file.path, content, 0o600)); err != nil {
-		s.logger.Warn("cannot save the revocations of access keys, so a restore from a backup could undo them", "path", file.path, "error", err)
+	if file.byID, file.isDirty = merged, file.isDirty || isChanged; file.isDirty && file.written == nil {
+		file.written = make(chan struct{})
+		go file.writeChanges(s.logger)
 	}
+	if !isChanged {
+		return nil
+	}
+	return file.written
+}
+
+// writeChanges writes the file until it is current. After a failure, the next read starts it again.
+func (f *revocationFile) writeChanges(logger *slog.Logger) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for err := error(nil); f.isDirty && err == nil; {
+		byID := f.byID
+		f.isDirty = false
+		f.mutex.Unlock()
+		content, _ := json.Marshal(byID) // No field can fail to encode.
+		err = errors.Join(os.MkdirAll(filepath.Dir(f.path), 0o700), f.replaceFile(f.path, content, 0o600))
+		f.mutex.Lock()
+		if err != nil && !f.hasFailed {
+			logger.Warn("cannot save the revocations of access keys, so a restore from a backup could undo them", "path", f.path, "error", err)
+		}
+		f.isDirty, f.hasFailed = f.isDirty || err != nil, err != nil
+	}
+	close(f.written)
+	f.written = nil
 }
