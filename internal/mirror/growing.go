@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -12,56 +13,77 @@ import (
 	"shardwalk/internal/mirror/storage"
 )
 
-// A log that a program still appends to after its rotation has neither the size nor the digest of its copy under the former
-// name, and its own copy is likely to be skipped. Its first bytes identify it.
+// A log that has grown between its copy and its rotation has neither the size nor the digest of that copy, and its own
+// copy is skipped if it still grows. Its first bytes identify it.
 
 const (
 	startBytes = 64 << 10
-	// A file may be growing if it was written within maxGrowingAge. A listing considers up to maxGrowingCount.
-	maxGrowingAge   = time.Minute
+	// A file may still grow, or move again, if it was written within maxGrowingAge.
+	maxGrowingAge = time.Minute
+	// A listing considers up to maxGrowingCount such files, and up to maxSiblingCount others in each of maxGrowingCount directories.
 	maxGrowingCount = 1000
+	maxSiblingCount = 100
 )
 
-// growingFile is a listed file of the source, with the hash of its first startBytes.
+// growingFile is a file of the source that needs a copy or a comparison.
 type growingFile struct {
 	storage.Object
-	startHash uint64
+	// hashStart returns the hash of its first startBytes, or zero if they cannot be read.
+	hashStart func() uint64
 }
 
-// noteIfGrowing precedes the copies of a listing. A file that cannot be read is left to its copy.
-func (r *run) noteIfGrowing(file storage.Object) {
-	source, isDirectory := r.source.(*directory.Directory)
-	guard := r.replacements
-	if !isDirectory || file.Size < startBytes || time.Since(time.UnixMilli(file.ModifiedMillis)) > maxGrowingAge || len(guard.growingFiles) == maxGrowingCount {
+// growingFiles are read without a lock, after noteIfGrowing has added all.
+type growingFiles struct {
+	recent []growingFile
+	// siblings has the older files by their directory. They are read only for a replacement in it.
+	siblings map[string][]growingFile
+}
+
+func (r *run) hashSourceStart(name string) uint64 {
+	if start := make([]byte, startBytes); r.source.(*directory.Directory).ReadStart(name, start) == nil {
+		return xxh3.Hash(start)
+	}
+	return 0
+}
+
+// noteIfGrowing precedes the copies of a listing.
+func (r *run) noteIfGrowing(object storage.Object) {
+	if !r.source.IsDirectory() || object.Size < startBytes {
 		return
 	}
-	if start := make([]byte, startBytes); source.ReadStart(file.Name, start) == nil {
-		guard.growingFiles = append(guard.growingFiles, growingFile{file, xxh3.Hash(start)})
+	files, parent := &r.replacements.growingFiles, getParentName(object.Name)
+	file := growingFile{object, sync.OnceValue(func() uint64 { return r.hashSourceStart(object.Name) })}
+	if time.Since(time.UnixMilli(object.ModifiedMillis)) <= maxGrowingAge && len(files.recent) < maxGrowingCount {
+		file.hashStart()
+		files.recent = append(files.recent, file)
+	} else if siblings := files.siblings[parent]; len(siblings) < maxSiblingCount && (siblings != nil || len(files.siblings) < maxGrowingCount) {
+		if files.siblings == nil {
+			files.siblings = map[string][]growingFile{}
+		}
+		files.siblings[parent] = append(siblings, file)
 	}
 }
 
-// findGrownFiles returns the growing files of other names that start like old, an object of the destination, and have no
+// findGrownFiles returns the files of other names that start like old, an object of the destination, and have no
 // copy yet. It returns none if the file of old's own name starts so too.
-func (r *run) findGrownFiles(ctx context.Context, old storage.Object) (grown []growingFile) {
+func (r *run) findGrownFiles(ctx context.Context, old storage.Object) []growingFile {
 	guard := r.replacements
-	isCandidate := func(file growingFile) bool {
-		return file.Name != old.Name && file.Size >= old.Size && !guard.copiedNames.contains(xxh3.HashString(file.Name))
-	}
-	if old.Size < startBytes || !slices.ContainsFunc(guard.growingFiles, isCandidate) {
+	if old.Size < startBytes {
 		return nil
 	}
-	oldStart, ownStart := make([]byte, startBytes), make([]byte, startBytes)
-	err := r.retrier.Do(ctx, func() error { return readStart(ctx, r.destination, old, oldStart) })
-	if err != nil || r.source.(*directory.Directory).ReadStart(old.Name, ownStart) == nil && slices.Equal(oldStart, ownStart) {
-		return nil // The access key may only write and list.
+	files := slices.DeleteFunc(slices.Concat(guard.growingFiles.recent, guard.growingFiles.siblings[getParentName(old.Name)]), func(file growingFile) bool {
+		return file.Name == old.Name || file.Size < old.Size || guard.copiedNames.contains(xxh3.HashString(file.Name))
+	})
+	if len(files) == 0 {
+		return nil
 	}
-	startHash := xxh3.Hash(oldStart)
-	for _, file := range guard.growingFiles {
-		if file.startHash == startHash && isCandidate(file) {
-			grown = append(grown, file)
-		}
+	start := make([]byte, startBytes)
+	err := r.retrier.Do(ctx, func() error { return readStart(ctx, r.destination, old, start) })
+	startHash := xxh3.Hash(start)
+	if err != nil || r.hashSourceStart(old.Name) == startHash { // The access key may only write and list.
+		return nil
 	}
-	return grown
+	return slices.DeleteFunc(files, func(file growingFile) bool { return file.hashStart() != startHash })
 }
 
 func readStart(ctx context.Context, side storage.Side, object storage.Object, buffer []byte) error {

@@ -99,6 +99,23 @@ func TestRotatedFileThatStillGrowsKeepsItsFormerName(t *testing.T) {
 	}
 }
 
+func TestRotatedFileThatHasGrownKeepsItsFormerNameIfItsCopyFails(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		start := generateContent(startBytes, 0)
+		f.destination.write(contents{"d/log": start})
+		f.source.write(contents{"d/log": "new", "d/log.1": start + "more"})
+		time.Sleep(time.Hour)
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			if strings.HasSuffix(request.URL.Path, "/log.1") && request.Method == http.MethodPut {
+				return newErrorResponse(http.StatusInsufficientStorage, "Failure")
+			}
+			return send()
+		}
+		f.expectFailure("2 of the keys failed")
+		f.destination.expect(contents{"d/log": start})
+	})
+}
+
 func TestFileWhoseChangeTimeAloneKeepsChangingFails(t *testing.T) {
 	runInDirections(t, []string{up, local}, func(f *fixture) {
 		f.source.write(contents{"reads": "1"})

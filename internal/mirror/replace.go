@@ -26,7 +26,7 @@ type replacementGuard struct {
 	// uncopied has the objects that have vanished or failed, and copiedDigests and copiedNames those that are published.
 	uncopied                   contentSet
 	copiedDigests, copiedNames numberSet
-	growingFiles               []growingFile
+	growingFiles               growingFiles
 	// isFinal means that no listing follows.
 	isFinal bool
 
