@@ -25,16 +25,13 @@ const (
 // applyTasks carries out one round of a plan, except that it only collects the deletes.
 func (r *run) applyTasks(ctx context.Context, tasks sorted.Iterator) error {
 	publisher := r.startPublisher()
-	defer publisher.unconfirmed.Close()
 	err := r.forEachTask(ctx, tasks, func(next task) {
 		if r.failCopy(ctx, next.object, r.applyTask(ctx, next, publisher)); next.action != actionDelete {
 			r.options.Progress.FinishedCount.Add(1)
 		}
 	})
-	if publisher.finish(); err != nil || publisher.unconfirmedCount == 0 {
-		return cmp.Or(err, context.Cause(ctx))
-	}
-	return r.confirmCopies(ctx, &publisher.unconfirmed, publisher.unconfirmedCount)
+	publisher.finish()
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 func (r *run) applyTask(ctx context.Context, next task, publisher *publisher) (err error) {

@@ -64,9 +64,13 @@ func (r *run) checkNameIsFree(ctx context.Context, next task) error {
 	return err
 }
 
-// confirmCopies fails each of copyCount copies that the destination does not list. Their tasks have the acknowledged object as other.
-func (r *run) confirmCopies(ctx context.Context, copies *sorted.Table, copyCount int64) error {
-	if copyCount > max(r.initialDestinationCount, 10*keysPerPage)/keysPerPage {
+// confirmCopies fails each unconfirmed copy that the destination does not list. Its task has the acknowledged object as other.
+func (r *run) confirmCopies(ctx context.Context) error {
+	copies, copyCount := &r.unconfirmed, r.unconfirmedCount
+	defer r.unconfirmed.Close()
+	if r.unconfirmedCount = 0; copyCount == 0 {
+		return nil
+	} else if copyCount > max(r.initialDestinationCount, 10*keysPerPage)/keysPerPage {
 		var unlisted sorted.Table
 		defer unlisted.Close()
 		err := r.listInAnyOrder(func() error {

@@ -176,10 +176,11 @@ func TestObjectThatVanishesBeforeItsCopyKeepsThoseOfItsSize(t *testing.T) {
 		// The object is renamed again whenever a sync reaches for it.
 		name := "a"
 		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
-			if strings.HasSuffix(request.URL.Path, "1/"+name) {
+			if f.mutex.Lock(); strings.HasSuffix(request.URL.Path, "1/"+name) {
 				f.source.rename(name, name+"a")
 				name += "a"
 			}
+			f.mutex.Unlock()
 			return send()
 		}
 		f.sync()

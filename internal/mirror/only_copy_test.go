@@ -136,9 +136,6 @@ func TestRotationDuringARunKeepsEveryGeneration(t *testing.T) {
 		for _, generations := range [][]string{{"a", "bb", "ccc"}, {"a", "b", "c"}} {
 			t.Run(fmt.Sprint(renamed, generations), func(t *testing.T) {
 				runInDirections(t, copyingDirections, func(f *fixture) {
-					if f.source.path != "" && renamed == "log.1" && len(generations[1]) == 1 {
-						f.Skip("files of one size have no order")
-					}
 					f.destination.write(contents{"log": generations[1], "log.1": generations[0]})
 					f.source.write(contents{"log": generations[2], "log.1": generations[1], "log.2": generations[0]})
 					f.options.Concurrency = 1
@@ -174,6 +171,59 @@ func TestRotationBetweenTheListingAndTheComparisonKeepsTheFile(t *testing.T) {
 			return nil
 		})
 		f.sync()
+		f.destination.expect(f.source.read())
+	})
+}
+
+func TestRotationThatAListingMissesIsCopiedBeforeTheReplacement(t *testing.T) {
+	runInDirection(t, betweenStores, func(f *fixture) {
+		f.prepareRename()
+		f.source.write(contents{"y": "another object"})
+		f.destination.write(contents{"y": "another object"})
+		time.Sleep(time.Minute)
+		names := []string{"z", "y"} // The second listing has the same gap.
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			if request.URL.Path == "/source" && request.URL.Query().Has("continuation-token") && len(names) > 0 {
+				f.source.rename(names[0], "a"+names[0])
+				f.source.write(contents{names[0]: "new"})
+				names = names[1:]
+			}
+			return send()
+		}
+		f.sync()
+		f.expectEvents(Replaced, "z")
+		f.expectContent("the renamed object")
+		f.expectContent("another object")
+		f.sync()
+		f.destination.expect(f.source.read())
+	})
+}
+
+func TestFileThatFailsDoesNotStopAnotherOfItsSize(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		f.destination.write(contents{"a": "1111"})
+		f.source.write(contents{"a": "has grown", "latin\xe9": "2222"})
+		f.expectFailure("1 of the keys failed")
+		f.destination.expect(contents{"a": "has grown"})
+	})
+}
+
+func TestChainOfReplacementsListsTheDestinationAtMostThreeTimes(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		for index := range 100 {
+			f.destination.write(contents{fmt.Sprint(index): strings.Repeat("x", 1+index%5)})
+			f.source.write(contents{fmt.Sprint(index): strings.Repeat("x", 2+index%5)})
+		}
+		var listingCount atomic.Int64
+		f.intercept = func(request *http.Request, send sendFunc) (*http.Response, error) {
+			if query := request.URL.Query(); query.Has("list-type") && query.Get("prefix") == "d1/" {
+				listingCount.Add(1)
+			}
+			return send()
+		}
+		if f.sync(); listingCount.Load() > 3 {
+			f.Fatalf("actual listingCount=%d", listingCount.Load())
+		}
 		f.destination.expect(f.source.read())
 	})
 }

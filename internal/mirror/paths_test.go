@@ -124,6 +124,16 @@ func TestStateOfASubdirectoryIsNeitherCopiedNorDeleted(t *testing.T) {
 		f.options.Deletes = true
 		f.sync()
 		f.destination.expect(contents{"p1/a": "1", "p1/.shardwalk/notes": "1", "p2/.shardwalk/lock": ""})
+
+		before := f.destination.read()
+		f.options.System = faultySystem{f.options.System, func(operation, name string) error {
+			if operation == "list" && filepath.Base(name) == directory.OwnName { // It is that of another user.
+				return unix.EACCES
+			}
+			return nil
+		}}
+		f.sync()
+		f.destination.expect(before)
 	})
 }
 

@@ -144,6 +144,7 @@ func (p *planner) noteUnlisted(name []byte, source, destination *inventory.Entry
 	// An unreadable directory may hold selected names although it is not selected itself.
 	isRelevant := func() bool { return isSelected || isDirectoryName(name) && p.filter.maySelectUnder(name) }
 	switch {
+	case isUnreadableState(name, source), isUnreadableState(name, destination):
 	case source != nil && source.Size == storage.SizeOfUnreadable && isRelevant():
 		p.fail(string(name), errors.New(string(source.ETag)))
 	case source != nil && source.Size == storage.SizeOfSpecialFile:
@@ -191,6 +192,11 @@ func (p *planner) visitAncestors(name []byte, isInSource bool) (isUnderOpaque bo
 func (r *run) isDeletable(name []byte) bool {
 	first, _, _ := bytes.Cut(name, []byte("/"))
 	return len(name) > 0 && (!r.source.IsDirectory() || string(first) != directory.OwnName) && (!r.equality.hasDirectory || !isStateName(name))
+}
+
+// isUnreadableState reports whether entry is the private state of another user's sync to a subdirectory.
+func isUnreadableState(name []byte, entry *inventory.Entry) bool {
+	return entry != nil && entry.Size == storage.SizeOfUnreadable && bytes.HasSuffix(name, []byte("/"+directory.OwnName+"/"))
 }
 
 // isStateName reports whether name belongs to the state of a sync to a subdirectory.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
 	"shardwalk/internal/mirror/transfer"
 )
@@ -25,9 +24,6 @@ type publisher struct {
 	*run
 	copies chan *pendingCopy
 	isDone chan struct{}
-	// unconfirmed has the unconfirmedCount copies for confirmCopies. The caller closes it.
-	unconfirmed      sorted.Table
-	unconfirmedCount int64
 }
 
 func (r *run) startPublisher() *publisher {

@@ -3,9 +3,12 @@ package mirror
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"shardwalk/internal/mirror/directory"
 	"shardwalk/internal/mirror/sorted"
 	"shardwalk/internal/mirror/storage"
 )
@@ -14,10 +17,14 @@ import (
 // other copy of it. So a replacement waits for every copy that may have that content. If such a copy fails or its object
 // vanishes, it waits for the next listing, and fails after the last (journal/decisions/tools/sync-safety.md).
 
-// maxRoundCount bounds the length of a chain of replacements that is carried out in order.
-const maxRoundCount = 100
+const (
+	// maxRoundCount bounds the length of a chain of replacements that is carried out in order.
+	maxRoundCount = 100
+	// maxHashedBytes is the size up to which a file is hashed to tell whether the destination has it under another name.
+	maxHashedBytes = 4 << 20
+)
 
-var errOnlyCopy = errors.New("not replaced, because it may be the only copy of an object of the source that could not be copied under another name")
+var errOnlyCopy = errors.New("not replaced, because it may be the only copy of an object that has moved to another name, and has failed or was skipped there; repair or exclude that one")
 
 // replacementGuard is the state of one listing's replacements.
 type replacementGuard struct {
@@ -27,6 +34,8 @@ type replacementGuard struct {
 	uncopied                   contentSet
 	copiedDigests, copiedNames numberSet
 	growingFiles               growingFiles
+	// inexactSince is the start of the listing, or zero if that is exact.
+	inexactSince time.Time
 	// isFinal means that no listing follows.
 	isFinal bool
 
@@ -45,37 +54,74 @@ func (g *replacementGuard) noteCopied(object storage.Object) {
 }
 
 // applyInRounds carries out the tasks of iterate, except the replacements that it leaves waiting for another listing.
-func (r *run) applyInRounds(ctx context.Context, iterate func() sorted.Iterator) error {
+func (r *run) applyInRounds(ctx context.Context, iterate func() sorted.Iterator) (err error) {
 	guard, isOrdered := r.replacements, r.options.Mode == Write && !r.isDestinationEmpty
 	var current sorted.Table
 	defer current.Close()
 	for roundCount := 1; ; roundCount++ {
 		var taskCount int64
 		if guard.pending, guard.needsListing = nil, false; isOrdered {
-			guard.pending = new(contentSet)
-			err := sorted.Visit(iterate(), func(name, encoded []byte) error {
-				if next := decodeTask(name, encoded); next.action != actionDelete {
-					if guard.pending.add(next.object, r.source); roundCount == 1 && !guard.isFinal {
-						r.noteIfGrowing(next.object)
-					}
-				}
-				taskCount++
-				return nil
-			})
-			if err != nil {
+			if taskCount, err = r.collectPending(ctx, iterate(), roundCount == 1 && !guard.isFinal); err != nil {
 				return err
 			}
 		}
-		if err := r.applyTasks(ctx, iterate()); err != nil || guard.waitingCount == 0 {
+		if err := r.applyTasks(ctx, iterate()); err != nil {
 			return err
 		}
-		// Without progress, the tasks wait for each other, as after a swap, or for themselves.
-		if isOrdered = guard.waitingCount < taskCount && roundCount < maxRoundCount; !isOrdered && guard.needsListing {
-			return nil
+		// Without progress, the tasks wait for each other, as after a swap, or for themselves. The second round knows more about files.
+		isOrdered = roundCount < maxRoundCount && guard.waitingCount > 1 && (guard.waitingCount < taskCount || roundCount == 1 && r.source.IsDirectory())
+		isLast := guard.waitingCount == 0 || !isOrdered && guard.needsListing
+		if roundCount == 1 || isLast { // Each confirmation may list the whole destination.
+			if err := r.confirmCopies(ctx); err != nil || isLast {
+				return err
+			}
 		}
 		current.Close()
 		current, iterate = guard.takeWaiting(), current.Iterate
 	}
+}
+
+// collectPending counts the tasks of a round. It hashes files only after the first, when just replacements remain.
+func (r *run) collectPending(ctx context.Context, tasks sorted.Iterator, isFirstRound bool) (int64, error) {
+	pending, taskCount := new(contentSet), new(atomic.Int64)
+	r.replacements.pending = pending
+	if !isFirstRound {
+		err := r.forEachTask(ctx, tasks, func(next task) {
+			pending.add(r.describeContent(ctx, next.object), r.source)
+			r.noteIfMoved(ctx, next.object)
+			taskCount.Add(1)
+		})
+		return taskCount.Load(), err
+	}
+	err := sorted.Visit(tasks, func(name, encoded []byte) error {
+		if next := decodeTask(name, encoded); next.action != actionDelete {
+			pending.add(next.object, r.source)
+			r.noteIfGrowing(next.object)
+		}
+		taskCount.Add(1)
+		return nil
+	})
+	return taskCount.Load(), err
+}
+
+// noteIfMoved finds a file that has left its name before its own copy does, which may be in a round without order.
+func (r *run) noteIfMoved(ctx context.Context, object storage.Object) {
+	if !r.source.IsDirectory() {
+		return
+	}
+	if current, err := r.source.FindListed(ctx, object.Name); errors.Is(err, storage.ErrNotFound) || err == nil && !directory.IsWrittenInPlace(object, current) {
+		r.noteVanished(object)
+	}
+}
+
+// describeContent gives a small file of the source its MD5 as the ETag, because many such files share a size.
+func (r *run) describeContent(ctx context.Context, object storage.Object) storage.Object {
+	if r.source.IsDirectory() && object.Size > 0 && object.Size <= maxHashedBytes {
+		if digest := r.copier.FindFileDigest(ctx, r.source, object); digest != nil {
+			object.ETag = storage.ETag{Digest: *digest}.String()
+		}
+	}
+	return object
 }
 
 // takeWaiting returns the waiting tasks, which the caller closes.
@@ -117,7 +163,17 @@ func (r *run) admitReplacement(ctx context.Context, next task) (bool, error) {
 	if guard.isFinal && (match == matchDigest || match == matchSize && old.Size != next.object.Size) {
 		return false, errOnlyCopy
 	}
-	needsListing := match != matchNone && !guard.isFinal
+	// The listing may have missed the old content under its new name. A later listing has the same gap for another
+	// replacement, so it leaves that to the next run: its object has changed during this one.
+	nameHash, isRecent := xxh3.HashString(old.Name), r.isWrittenDuringListing(next.object)
+	if isRecent && r.listingCount > 1 && !r.owedNames.contains(nameHash) {
+		r.skipObject(next, next.object, true)
+		return false, nil
+	}
+	needsListing := (match != matchNone || isRecent && r.listingCount == 1) && !guard.isFinal
+	if needsListing || r.listingCount == 1 {
+		r.owedNames.add(nameHash)
+	}
 	if !needsListing && !isPending {
 		return true, nil
 	}
@@ -128,6 +184,16 @@ func (r *run) admitReplacement(ctx context.Context, next task) (bool, error) {
 	})
 	r.options.Progress.FinishedCount.Add(-1) // The task is counted again.
 	return false, nil
+}
+
+// isWrittenDuringListing is false after an exact listing.
+func (r *run) isWrittenDuringListing(object storage.Object) bool {
+	const maxKernelTick = 10 * time.Millisecond
+	startTime := r.replacements.inexactSince
+	if r.source.IsDirectory() {
+		return !startTime.IsZero() && directory.GetChangeTime(object).After(startTime.Add(-maxKernelTick))
+	}
+	return !startTime.IsZero() && object.ModifiedMillis/1000 >= startTime.Unix()
 }
 
 // findOtherDigest keeps its result in next, because it may hash a file.
@@ -144,7 +210,7 @@ func (r *run) findOtherDigest(ctx context.Context, next *task) *storage.Digest {
 // failCopy is failTask for an object of the source.
 func (r *run) failCopy(ctx context.Context, object storage.Object, err error) {
 	if err != nil {
-		r.replacements.uncopied.add(object, r.source)
+		r.replacements.uncopied.add(r.describeContent(ctx, object), r.source)
 		r.failTask(ctx, object.Name, err)
 	}
 }

@@ -50,7 +50,12 @@ type run struct {
 	vanished contentSet
 	// hasSkippedChangingObject means that any extra may be the only copy of an object that the current listing has.
 	hasSkippedChangingObject bool
-	blocked                  blockedCopies
+	// unconfirmed has the unconfirmedCount copies for confirmCopies.
+	unconfirmed      sorted.Table
+	unconfirmedCount int64
+	// owedNames has the hash of each name that the first listing has found different, or that has waited for a later one.
+	owedNames numberSet
+	blocked   blockedCopies
 	// differences holds the events of a run that only compares, to report them in order.
 	differences sorted.Table
 }
@@ -76,6 +81,7 @@ func (r *run) execute(ctx context.Context) error {
 		r.copier.Close()
 		r.extras.Close()
 		r.blocked.reset()
+		r.unconfirmed.Close()
 		r.replacements.waiting.Close()
 		r.differences.Close()
 	}()
@@ -151,7 +157,7 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	r.options.Progress.PlannedCount.Add(-r.replacements.waitingCount) // They are planned again.
 	r.replacements.waiting.Close()
 	r.replacements, r.hasSkippedChangingObject = new(replacementGuard), false
-	current := new(plan)
+	current, startTime := new(plan), time.Now()
 	defer current.tasks.Close()
 	defer current.changeTasks.Close()
 	failedCount, plannedCount := r.summary.FailedCount, r.options.Progress.PlannedCount.Load()
@@ -168,6 +174,9 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 		return nil, err
 	}
 	r.summary.IsExact, r.summary.InexactReason, r.isDestinationEmpty = current.isExact, current.inexactReason, !current.hasDestinationEntry
+	if !current.isExact {
+		r.replacements.inexactSince = startTime
+	}
 	if r.summary.KeptCount = current.extraCount; r.listingCount == 1 {
 		r.summary.UnchangedCount, r.initialDestinationCount = current.unchangedCount, current.destinationCount
 		if r.warnIfNothingIsSelected(current); r.options.IgnoresExisting && current.unchangedCount > 0 {

@@ -75,7 +75,7 @@ func (s *contentSet) add(object storage.Object, source storage.Side) {
 	size, digest := uint64(object.Size), parseDigest(object.ETag)
 	if digest == nil {
 		s.sizesWithoutDigest.add(size)
-	} else if s.digests.add(shortenDigest(*digest)); !source.HasOnlyMD5ETags() {
+	} else if s.digests.add(shortenDigest(*digest)); !source.HasOnlyMD5ETags() && !source.IsDirectory() {
 		s.sizesWithUnprovenDigest.add(size)
 	}
 	s.sizes.add(size)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"strconv"
@@ -37,6 +38,14 @@ func appendETag(etag []byte, stat *unix.Stat_t) []byte {
 	etag = strconv.AppendUint(etag, stat.Ino, base)
 	etag = strconv.AppendInt(append(etag, '.'), stat.Ctim.Nano(), base)
 	return strconv.AppendInt(append(etag, '.'), stat.Mtim.Nano(), base)
+}
+
+// GetChangeTime takes a regular file of a listing.
+func GetChangeTime(file storage.Object) time.Time {
+	var inode uint64
+	var changeNanos int64
+	_, _ = fmt.Sscanf(file.ETag, "%x.%x", &inode, &changeNanos) // appendETag has written it.
+	return time.Unix(0, changeNanos)
 }
 
 // IsWrittenInPlace reports whether two versions of a name are one file, which has not been truncated in between.

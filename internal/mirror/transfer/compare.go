@@ -142,13 +142,18 @@ func (c *Copier) compareFiles(ctx context.Context, source, destination storage.O
 	return Comparison{sourceETag == destinationETag, isSourceSettled && isDestinationSettled}, errors.Join(sourceErr, destinationErr)
 }
 
+// FindFileDigest returns the MD5 of a file of side, or nil if that version cannot be read.
+func (c *Copier) FindFileDigest(ctx context.Context, side storage.Side, file storage.Object) *storage.Digest {
+	if etag, _, err := c.computeETag(ctx, side, file, nil); err == nil {
+		return &etag.Digest
+	}
+	return nil
+}
+
 // FindDestinationDigest returns the MD5 of an object of the destination, or nil if that is unknown or a request fails.
 func (c *Copier) FindDestinationDigest(ctx context.Context, object storage.Object) *storage.Digest {
 	if c.destination.IsDirectory() {
-		if etag, _, err := c.computeETag(ctx, c.destination, object, nil); err == nil {
-			return &etag.Digest
-		}
-		return nil
+		return c.FindFileDigest(ctx, c.destination, object)
 	}
 	info := storage.Info{Object: object, HasMD5ETag: true}
 	if _, isValid := storage.ParseETag(object.ETag); !isValid || !c.destination.HasOnlyMD5ETags() {
