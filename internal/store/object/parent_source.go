@@ -79,7 +79,7 @@ func (s *shardSource) isAbsentFromParent(ctx context.Context, index layout.DiskI
 func (s *Store) NeedsParent(ctx context.Context, set layout.SetIndex, stored *record.Record, ignoresBlankSources bool) bool {
 	placement := s.layout.GetPlacement()
 	source, parent := &shardSource{store: s, set: set, stored: *stored}, placement.FindCopiedParent(set)
-	if parent == nil || s.readAllStripes(ctx, set, nil, stored) == nil {
+	if parent == nil || s.readAllStripes(ctx, set, nil, "", stored) == nil {
 		return false
 	} else if source.setParent(ctx, parent) != nil {
 		return true

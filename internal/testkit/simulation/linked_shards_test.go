@@ -394,3 +394,34 @@ func TestLinksArePrunedOnceTheirSourcesHaveNoFiles(t *testing.T) {
 		}
 	})
 }
+
+// A failed read, and a report that a restart has interrupted, leave only a write id.
+func TestCheckByWriteIDFollowsLinks(t *testing.T) {
+	t.Parallel()
+	runScript(t, newLinkScenario(), func(script *script) {
+		s := newLinkScript(script, true)
+		id := s.putVersion(linkedKey, s.content)
+		s.corruptShard(s.machines[0])
+		_, _, head := s.readHead()
+		s.deleteKey(linkedKey)
+		time.Sleep(time.Second)
+		s.requireNoError(s.getProcess(0).Disks.StoreDamageBacklog(s.ctx, layout.DiskID{}, []record.WriteID{head.Version.WriteID}))
+		s.crash(s.machines[0])
+		s.start(s.machines[0])
+		s.waitUntilReady(s.machines...)
+		s.requireVersionWithout(id, s.machines[1])
+	})
+}
+
+func TestSearchForLostObjectsReportsCorruptShards(t *testing.T) {
+	t.Parallel()
+	runScript(t, newLinkScenario(), func(script *script) {
+		s := newLinkScript(script, true)
+		id := s.putVersion(linkedKey, s.content)
+		s.corruptShard(s.machines[0])
+		_, err := s.getProcess(1).Heal.CheckObjects(s.ctx, 0)
+		s.requireNoError(err)
+		time.Sleep(5 * time.Second)
+		s.requireVersionWithout(id, s.machines[1])
+	})
+}

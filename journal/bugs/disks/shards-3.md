@@ -8,7 +8,9 @@
 
 **Fix.** A check of a dropped payload [follows its links](../../decisions/disks/linked-shards.md), and a mark covers them in the same batch. Failed reads and the stored backlog use the same check.
 
-**Tests** that fail on 0.4.0: `TestReportedDamageFollowsLinks`, `TestMarkOfDamageReachesLinkedShards`. The script held in 3 of 3 runs.
+The search of `recover` and `restore` decoded around corrupt shards without a report, and now sends one. A re-encoding still sends none: it replaces the segment, unless its write fails.
+
+**Tests** that fail without the fix: `TestReportedDamageFollowsLinks`, `TestMarkOfDamageReachesLinkedShards`, `TestSearchForLostObjectsReportsCorruptShards`. `TestCheckByWriteIDFollowsLinks` covers the backlog. The script held in 3 of 3 runs.
 
 **Wrong guess.** Refusing links from a write with a pending report looked sufficient. A download can report hours after the link.
 
