@@ -3,6 +3,7 @@ package proxy
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"shardwalk/internal/proxy/lister"
 )
@@ -30,5 +31,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		failures:             factory.NewCounter(prometheus.CounterOpts{Name: "shardwalk_proxy_failed_requests_total", Help: "Requests that no node answered."}),
 		unavailableEndpoints: factory.NewGauge(prometheus.GaugeOpts{Name: "shardwalk_proxy_unavailable_endpoints", Help: "Endpoints whose last health check failed."}),
+	}
+}
+
+// shareConcurrentCalls returns gather, of which one call runs at a time and answers all that wait. Requests for MetricsPath need
+// no signature, so they must neither take all cores nor, by stalling, a limited number of slots.
+func shareConcurrentCalls[Result any](gather func() (Result, error)) func() (Result, error) {
+	var calls singleflight.Group
+	return func() (Result, error) {
+		result, err, _ := calls.Do("", func() (any, error) { return gather() })
+		return result.(Result), err
 	}
 }

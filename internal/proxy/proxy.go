@@ -41,8 +41,6 @@ const (
 	MetricsPath = "/-/metrics"
 	// DefaultMemoryBytes is the default of Options.MemoryBytes.
 	DefaultMemoryBytes = 512 << 20
-	// maxMetricsRequests bounds the cores that requests for MetricsPath, which need no signature, can take.
-	maxMetricsRequests = 4
 )
 
 const (
@@ -101,7 +99,7 @@ func New(options Options) (*Proxy, error) {
 	lifetime, cancel := context.WithCancel(context.Background())
 	p := &Proxy{
 		cancel: cancel, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), logLimiter: rate.NewLimiter(1, 20), corsHeaders: newCORSHeaderCache(),
-		metrics: newMetrics(options.Registry), metricsHandler: promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxMetricsRequests}),
+		metrics: newMetrics(options.Registry), metricsHandler: promhttp.HandlerFor(prometheus.GathererFunc(shareConcurrentCalls(options.Registry.Gather)), promhttp.HandlerOpts{}),
 	}
 	clients, err := p.connect(lifetime, &options)
 	if err != nil {
