@@ -14,6 +14,7 @@ Entries keep the terms, package paths and figures of their time; the [manual](..
 | node identity |  | [bugs](bugs/node-identity/README.md) |
 | overload | [decisions](decisions/overload/README.md) | [bugs](bugs/overload/README.md) |
 | the cluster and S3 | [decisions](decisions/cluster/README.md) | [bugs](bugs/cluster/README.md) |
+| access and isolation |  | [bugs](bugs/access/README.md) |
 | other programs |  | [bugs](bugs/clients/README.md) |
 | tests | [decisions](decisions/tests/README.md) | [bugs](bugs/tests/README.md) |
 

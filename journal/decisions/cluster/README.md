@@ -15,3 +15,6 @@
 | [state-directory](state-directory.md) | What the cache directory held, and where a node now keeps its state. |
 | [status-page](status-page.md) | A status page that does not raise false alarms. |
 | [failover](failover.md) | A role extends to nodes that respond, and clients find a lost rack by health checks. |
+| [unauthenticated-connections](unauthenticated-connections.md) | At the limit, a connection that waits for an unsigned request is closed. |
+| [signature-binding](signature-binding.md) | Requests that share a canonical form are rewritten or refused. |
+| [commit-authorization](commit-authorization.md) | The register checks the access key last before each commit. |
