@@ -13,3 +13,5 @@
 **Cost.** A proxy verifies the signature of each request that it forwards. The decision has the measurements.
 
 The first version caused or left [gateways-2, gateways-3 and gateways-5](gateways-2.md).
+
+The fix also put a wrong limit into the manual (gateways-7): a refused body is read for 10 s, as before. The 30 s are only the default for paths without a handler.
