@@ -31,6 +31,7 @@ func (h *Host) Inspect(id layout.DiskID) (*diskapi.Status, error) {
 func (d *Disk) inspectRecovery() *diskapi.Status {
 	status, refusedAt := d.view.Load().getHealingStatus(), d.lastSpaceRefusal.Load()
 	status.MissingPayloadBytes = int64(status.MissingPayloadCount) * d.meanMissingObjectSize.Load()
+	status.SyncLatency = d.syncLatency.get()
 	status.RefusesDeletes = d.refusesRecords.Load() || d.space.BlocksReproposal() || refusedAt != nil && time.Since(*refusedAt) < time.Second
 	return status
 }

@@ -2,6 +2,7 @@ package diskapi
 
 import (
 	"bytes"
+	"time"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc"
@@ -114,6 +115,8 @@ type Status struct {
 	// RefusesDeletes is set by Inspect and Heartbeat if the disk lacks the space for records, or has just lacked it for a
 	// reservation or a reproposal. Each of those waits for a purge.
 	RefusesDeletes bool
+	// SyncLatency is set by Inspect and Heartbeat. It is the mean time of the disk's recent batches.
+	SyncLatency time.Duration
 	// FaultCause is set by InspectFaulted and InspectDryRun for a disk that is faulted.
 	FaultCause string
 }

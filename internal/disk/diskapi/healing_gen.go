@@ -1104,8 +1104,8 @@ func (z *ReopenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -1159,6 +1159,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.VotedBoot)
 	o = msgp.AppendBool(o, z.IsDiverged)
 	o = msgp.AppendBool(o, z.RefusesDeletes)
+	o = msgp.AppendDuration(o, z.SyncLatency)
 	o = msgp.AppendString(o, z.FaultCause)
 	return
 }
@@ -1171,8 +1172,8 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 28 {
-		err = msgp.ArrayError{Wanted: 28, Got: zb0001}
+	if zb0001 != 29 {
+		err = msgp.ArrayError{Wanted: 29, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -1344,6 +1345,11 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RefusesDeletes")
 		return
 	}
+	z.SyncLatency, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SyncLatency")
+		return
+	}
 	z.FaultCause, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "FaultCause")
@@ -1363,7 +1369,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0002 := range z.PeerHeads {
 		s += z.PeerHeads[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.FaultCause)
+	s += msgp.Uint64Size + msgp.Uint64Size + (*wireWriteID)(&z.ExpiredWriteID).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.StringPrefixSize + len(z.FaultCause)
 	return
 }
 

@@ -16,6 +16,8 @@ type membership struct {
 	members, superseded layout.DiskMask
 	bootIDs             [layout.MaxSetSize]uint64
 	knownBoots          []uint32
+	// slow are the disks that satisfied isSlow. They are no part of the state that isEqual compares.
+	slow layout.DiskMask
 }
 
 func newMembership(client setClient, statuses *replies[diskapi.Status]) *membership {
@@ -25,7 +27,7 @@ func newMembership(client setClient, statuses *replies[diskapi.Status]) *members
 			voters.disks = voters.disks.Without(index)
 		}
 	}
-	current := &membership{client: client, knownBoots: client.mergeKnownBoots(&voters)}
+	current := &membership{client: client, knownBoots: client.mergeKnownBoots(&voters), slow: voters.selectDisks(isSlow)}
 	for index := range voters.disks.All() {
 		if status := voters.byDisk[index]; status.State.KnownBoots[index] < current.knownBoots[index] {
 			current.superseded = current.superseded.With(index)
@@ -74,7 +76,7 @@ func (m *membership) advanceMembers(ctx context.Context, step diskapi.AdvanceReq
 		step.KnownBoots = m.knownBoots
 	}
 	return setCall[diskapi.AdvanceRequest, diskapi.Status]{
-		operation: "advance", method: diskapi.Advance, disks: m.members, required: m.members.Count(),
+		operation: "advance", method: extendTimeout(m, diskapi.Advance), disks: m.members, required: m.members.Count(),
 		build: func(id layout.DiskID) *diskapi.AdvanceRequest {
 			request := step
 			request.Disk, request.BootID = id, m.bootIDs[id.Index]

@@ -289,7 +289,7 @@ func (t *tail) repairPage(ctx context.Context, read *page) error {
 		return diskapi.ErrBootChanged
 	}
 	_, err = setCall[diskapi.WriteBackRequest, diskapi.WriteBackReply]{
-		operation: "repair", method: diskapi.WriteBack, disks: targets, required: targets.Count(),
+		operation: "repair", method: extendTimeout(t.membership, diskapi.WriteBack), disks: targets, required: targets.Count(),
 		build: func(id layout.DiskID) *diskapi.WriteBackRequest {
 			return &diskapi.WriteBackRequest{Disk: id, Items: items[id.Index]}
 		},
