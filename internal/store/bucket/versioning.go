@@ -5,12 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/liveness"
+	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/system/timing"
@@ -43,12 +45,14 @@ func (b Bucket) listRecordBuckets() []record.BucketID {
 
 // EnableVersioning enables versioning, which cannot be undone. It aborts a deletion in progress.
 //
-// The unversioned generation is fenced and settled in every set before the versioned one is decided, so no write that keeps no
-// history takes effect after one that does. The bucket's requests wait in between, as they do during a deletion.
+// The unversioned generation is fenced in every set before the versioned one is decided, so no write that keeps no
+// history commits after one that does. The bucket's requests wait in between, as they do during a deletion.
+// It succeeds only once the failed writes of that generation are decided, also if an earlier call has enabled versioning.
 func (s *Store) EnableVersioning(ctx context.Context, name string, readClock func(context.Context) (time.Time, error)) error {
 	if err := registerChange(ctx, s.newClientCheck(name)); err != nil {
 		return err
 	}
+	var enabledTime time.Time
 	for range maxSettingAttemptCount {
 		latest, err := s.readExisting(ctx, name)
 		if err != nil {
@@ -59,19 +63,18 @@ func (s *Store) EnableVersioning(ctx context.Context, name string, readClock fun
 			err = s.abortTransition(ctx, latest)
 		case stateActive:
 			if latest.bucket.IsVersioned() {
-				return nil
-			}
-			// This first call waits for absent disks and for a backlog of healing, which the bucket's requests must not.
-			if err = s.settleWrites(ctx, latest.bucket); err == nil {
-				err = s.confirmIncarnationNow(ctx, latest.bucket)
-			}
-			if err == nil {
+				if err = s.settleWrites(ctx, latest.bucket); err == nil && time.Now().Before(enabledTime) && !timing.Sleep(ctx, time.Until(enabledTime)) {
+					return ctx.Err()
+				}
+				return err
+			} else if err = s.confirmIncarnationNow(ctx, latest.bucket); err == nil {
 				_, _, err = s.swapUnlessRecovered(ctx, latest, latest.bucket.withState(stateEnabling))
 			}
 		default:
 			if err = s.finishEnabling(ctx, latest, readClock); err != nil {
 				err = errors.Join(err, s.abortTransition(context.WithoutCancel(ctx), latest))
 			}
+			enabledTime = time.Now().Add(max(versioningLead, settingsLifetime))
 		}
 		if err != nil {
 			return err
@@ -80,12 +83,9 @@ func (s *Store) EnableVersioning(ctx context.Context, name string, readClock fun
 	return fmt.Errorf("%w: bucket %q changed %d times while its versioning was enabled", ErrConflict, name, maxSettingAttemptCount)
 }
 
-// finishEnabling proposes the versioned generation. If that is decided, it returns once the enabling time has passed.
+// finishEnabling proposes the versioned generation. Its enabling time is within versioningLead of the return.
 func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock func(context.Context) (time.Time, error)) error {
 	if err := s.writeFences(ctx, enabling.bucket, nil); err != nil {
-		return err
-	}
-	if err := s.settleWrites(ctx, enabling.bucket); err != nil {
 		return err
 	}
 	// The enabling counts as beginning now, after every write that has the version "null" (ConfirmVersioning).
@@ -98,25 +98,21 @@ func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock fun
 	}
 	next := enabling.bucket.reactivate()
 	next.Settings = next.Settings.withValue(SettingVersioning, string(binary.BigEndian.AppendUint64(nil, uint64(max(now.Add(versioningLead).Truncate(time.Second).UnixMilli()-1, 1)))))
-	decided, _, err := s.swapUnlessRecovered(ctx, enabling, next)
-	if err == nil && decided.bucket.IsVersioned() && !timing.Sleep(ctx, max(versioningLead, settingsLifetime)) {
-		return ctx.Err()
-	}
+	_, _, err = s.swapUnlessRecovered(ctx, enabling, next)
 	return err
 }
 
-// settleWrites decides the failed writes of current. A fence refuses only commits: a write that a few disks have stored
-// would still spread, and replace the version "null" without a history. A set without an object has no such version.
+// settleWrites decides the failed writes of the fenced generations of current. A fence refuses only commits: a write that a
+// few disks have stored would still spread, and replace the version "null" without a history.
 func (s *Store) settleWrites(ctx context.Context, current Bucket) error {
 	if s.SettleSet == nil {
 		return nil
 	}
-	start := record.NewKey(record.SpaceObject, current.ID, "")
 	_, err := quorum.FollowMoves(ctx, s.client.Layout, s.client.Transport, func(placement *layout.Placement) (struct{}, error) {
 		tasks, ctx := errgroup.WithContext(ctx)
 		for _, set := range placement.Sets {
 			tasks.Go(func() error {
-				if objects, err := s.walker.ScanSet(ctx, set.ID, start, record.PrefixEnd(start), 1); err != nil || len(objects.Entries) == 0 {
+				if isNeeded, err := s.needsSettlement(ctx, current.ID, set.ID); err != nil || !isNeeded {
 					return err
 				}
 				return s.SettleSet(ctx, set.ID)
@@ -125,6 +121,20 @@ func (s *Store) settleWrites(ctx context.Context, current Bucket) error {
 		return struct{}{}, tasks.Wait()
 	})
 	return err
+}
+
+// needsSettlement is false if set has no object of the bucket, or if a purge has synced its disks since the bucket's last fence.
+func (s *Store) needsSettlement(ctx context.Context, id record.BucketID, set layout.SetIndex) (bool, error) {
+	objects, fences := record.NewKey(record.SpaceObject, id, ""), record.NewKey(record.SpaceFence, id, "")
+	found, err := s.walker.ScanSet(ctx, set, objects, record.PrefixEnd(objects), 1)
+	if err != nil || len(found.Entries) == 0 {
+		return false, err
+	}
+	if found, err = s.walker.ScanSet(ctx, set, fences, record.PrefixEnd(fences), math.MaxInt); err != nil || len(found.Entries) == 0 {
+		return false, err
+	}
+	last, err := s.client.Read(ctx, set, found.Entries[len(found.Entries)-1].Key, diskapi.DetailRecord)
+	return err == nil && last.Floor < last.Record.Version.Counter, err
 }
 
 func (s *Store) newVersioningCheck(name string) quorum.ClientCheck {

@@ -8,23 +8,26 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/layout"
+	"shardwalk/internal/cluster/rpc"
 	"shardwalk/internal/disk/diskapi"
+	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/system/timing"
 )
 
-// settleTimeout covers the restart or the retirement of a disk, and is below the 60 s after which clients time out.
-const settleTimeout = 25 * time.Second
-
-// SettleSet returns once every commit that a disk of set has accepted is on all disks, or can never win. If a bucket's
+// SettleSet returns once every commit that a disk of set has accepted is on a quorum, or can never win. If a bucket's
 // fence was on a quorum before the call, that includes the commits of its generation which a disk accepts later.
 //
 // Only a retirement voids what an absent disk holds, so such a disk is retired unless it returns within earlyRetirementDelay.
 func (s *Service) SettleSet(ctx context.Context, set layout.SetIndex) error {
-	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, diskapi.SettleTimeout)
 	defer cancel()
-	for start := time.Now(); ; {
-		err := s.syncAllDisks(ctx, set, time.Since(start) >= earlyRetirementDelay)
+	for start, attempt := time.Now(), int(set); ; attempt++ {
+		method := diskapi.SettleSet
+		if time.Since(start) >= earlyRetirementDelay {
+			method = diskapi.SettleSetOrRetire
+		}
+		err := s.newSetClient(set).requestSettlement(ctx, method, attempt)
 		switch {
 		case err == nil:
 			return nil
@@ -36,8 +39,30 @@ func (s *Service) SettleSet(ctx context.Context, set layout.SetIndex) error {
 	}
 }
 
-// syncAllDisks is one attempt of SettleSet. It acts as a further coordinator, and fails after a retirement.
-func (s *Service) syncAllDisks(ctx context.Context, set layout.SetIndex, mayRetire bool) error {
+// requestSettlement calls one of the set's nodes that respond. They take turns, because the work needs one that reaches every disk.
+func (c setClient) requestSettlement(ctx context.Context, method rpc.Method[diskapi.DiskRequest, diskapi.EmptyReply], attempt int) error {
+	statuses, err := c.inspectDisks(ctx, c.layout.AllDisks(), c.layout.Quorum(), nil)
+	if err != nil {
+		return err
+	}
+	index := slices.Collect(statuses.disks.All())[attempt%statuses.disks.Count()]
+	_, err = method.Call(ctx, c.transport, c.getNode(index), &diskapi.DiskRequest{Disk: c.getDiskID(index)})
+	return err
+}
+
+func (s *Service) registerSettlement(mux *rpc.Mux) {
+	for mayRetire, method := range map[bool]rpc.Method[diskapi.DiskRequest, diskapi.EmptyReply]{false: diskapi.SettleSet, true: diskapi.SettleSetOrRetire} {
+		method.Handle(mux, func(ctx context.Context, request *diskapi.DiskRequest) (*diskapi.EmptyReply, error) {
+			if _, err := s.findSupervisor(request.Disk); err != nil {
+				return nil, err
+			}
+			return new(diskapi.EmptyReply), s.decideFailedWrites(ctx, request.Disk.Set, mayRetire)
+		})
+	}
+}
+
+// decideFailedWrites is one attempt of SettleSet. It fails after a retirement.
+func (s *Service) decideFailedWrites(ctx context.Context, set layout.SetIndex, mayRetire bool) error {
 	heartbeats, current, err := s.newSetClient(set).surveyDisks(ctx, s.options.Layout.AllDisks())
 	if err != nil {
 		return err
@@ -49,27 +74,84 @@ func (s *Service) syncAllDisks(ctx context.Context, set layout.SetIndex, mayReti
 		absent != current.selectByQuorum(heartbeats, func(reply *diskapi.HeartbeatReply) layout.DiskMask { return reply.Absent })) {
 		return fmt.Errorf("disks %v neither vote nor can be retired", slices.Collect(absent.All()))
 	}
-	settling := &session{membership: current, coordinator: new(coordinator), service: s}
-	if settling.tail, err = openTail(ctx, current, s.metrics, &settling.coordinator.syncHistory); err != nil {
+	logs, err := openTail(ctx, current, s.metrics, new(syncHistory))
+	if err != nil {
 		return err
 	}
 	if absent != 0 {
-		if err := current.retireDisks(ctx, absent, settling.tail); err != nil {
+		if err := current.retireDisks(ctx, absent, logs); err != nil {
 			return err
 		}
 		s.metrics.retirements.Add(float64(absent.Count()))
-		s.options.Logger.Warn("retired absent disks, so that versioning can be enabled", "set", set, "disks", slices.Collect(absent.All()))
+		s.options.Logger.Warn("retired absent disks, whose failed writes must not outlast the enabling of versioning", "set", set, "disks", slices.Collect(absent.All()))
 		return diskapi.ErrBootChanged
 	}
-	// The first sync gives every member the fence, and the second what a member has accepted before it.
-	for range 2 {
-		heads, err := current.inspectMembers(ctx)
-		if err == nil {
-			err = settling.syncThrough(ctx, heads)
-		}
-		if err != nil {
-			return err
+	if err := logs.decideChanges(ctx); err != nil {
+		return err
+	}
+	// A write-back is refused only for good or after a restart, which this detects.
+	statuses, err := current.inspectMembers(ctx)
+	if err == nil && !current.isEqual(newMembership(current.client, statuses)) {
+		return diskapi.ErrBootChanged
+	}
+	return err
+}
+
+// decideChanges gives every member the fences, and then puts what any member has accepted before them on a quorum. Unlike
+// drain, it does not wait until a slow member has the changes of the others.
+func (t *tail) decideChanges(ctx context.Context) error {
+	if err := t.readToHeads(ctx); err != nil {
+		return err
+	}
+	fences := keySet{}
+	for id := range t.holders {
+		if id.key.Space() == record.SpaceFence {
+			fences[id.key] = struct{}{}
 		}
 	}
-	return nil
+	if err := t.repairKeys(ctx, fences); err != nil {
+		return err
+	}
+	if err := t.readToHeads(ctx); err != nil {
+		return err
+	}
+	undecided, err := t.selectUndecidedKeys(ctx)
+	if err != nil {
+		return err
+	}
+	return t.repairKeys(ctx, undecided)
+}
+
+func (t *tail) readToHeads(ctx context.Context) error {
+	heads, err := t.inspectMembers(ctx)
+	for err == nil && t.selectBehind(t.read, heads) != 0 {
+		err = t.readBatch(ctx, t.selectBehind(t.read, heads))
+	}
+	return err
+}
+
+// selectUndecidedKeys returns the keys of the changes that no quorum is known to have or to have replaced. The logs alone
+// do not show that: a slow member logs a change when the cursors of the others have passed it.
+func (t *tail) selectUndecidedKeys(ctx context.Context) (keySet, error) {
+	keys, highestVersions, reader := keySet{}, map[record.Key]record.Version{}, t.newReader()
+	reader.required = t.client.layout.Quorum()
+	for id, holders := range t.holders {
+		if holders.Count() < reader.required && id.version.Compare(highestVersions[id.key]) > 0 {
+			keys[id.key], highestVersions[id.key] = struct{}{}, id.version
+		}
+	}
+	err := reader.lookUpKeys(ctx, keys, func(found *page) error {
+		return found.forEachKey(func(key []byte, answers []record.Answer) {
+			var holders layout.DiskMask
+			for _, answer := range answers {
+				if answer.Record != nil && answer.Record.Version.Compare(highestVersions[record.Key(key)]) >= 0 {
+					holders |= answer.Disks
+				}
+			}
+			if holders.Count() >= reader.required {
+				delete(keys, record.Key(key))
+			}
+		})
+	})
+	return keys, err
 }

@@ -313,3 +313,16 @@ func TestAbandonedWriteDoesNotFollowAConditionalDeleteOfTheAbsentKey(t *testing.
 		})
 	}
 }
+
+func TestRemovalOfAnOlderVersionOvertakesNoWrite(t *testing.T) {
+	t.Parallel()
+	runDefaultFixture(t, func(f *fixture) {
+		f.enableVersioning()
+		older := f.putVersion(newData(1))
+		f.addMarker()
+		slow := f.newAbandonedContext()
+		f.removeVersion(older)
+		_, err := f.store.Put(slow, testBucket, "key", nil, newBody(newData(2)))
+		f.check(err)
+	})
+}

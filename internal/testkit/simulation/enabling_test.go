@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
 	"shardwalk/internal/record"
 	"shardwalk/internal/store/object"
@@ -15,6 +16,9 @@ import (
 var _ = registerMutations([]mutation{
 	{"enabling settles no failed write", "TestFailedWriteDoesNotReplaceTheNullVersion", []sourceEdit{
 		{"store/bucket/versioning.go", "return s.SettleSet(ctx, set.ID)", "return nil"},
+	}},
+	{"enabling leaves a failed write on a disk that has returned", "TestFailedWriteDoesNotReplaceTheNullVersion", []sourceEdit{
+		{"store/heal/settle.go", "t.repairKeys(ctx, undecided)", "t.repairKeys(ctx, map[int]keySet{0: undecided}[1])"},
 	}},
 })
 
@@ -55,6 +59,7 @@ func TestFailedWriteDoesNotReplaceTheNullVersion(t *testing.T) {
 						}
 						return fmt.Sprint(info.Summary)
 					}
+					s.setRules(isolateNodes(3))
 					expected := describeNullVersion()
 					s.setRules()
 					time.Sleep(10 * time.Second)
@@ -77,5 +82,53 @@ func TestEnablingOfAnEmptyBucketRetiresNoDisk(t *testing.T) {
 			t.Error("expected no retirement")
 		}
 		s.setRules()
+	})
+}
+
+// A purge has synced the disks since the enabling.
+func TestRepeatedEnablingRetiresNoDisk(t *testing.T) {
+	t.Parallel()
+	runExpiryScript(t, topology3Plus1, true, func(s *expiryScript) {
+		s.putVersion(scriptKey)
+		s.addMarker("other")
+		s.purgeTombstones()
+		s.setRules(isolateNodes(3))
+		s.requireNoError(s.getObjects().EnableVersioning(s.ctx, expiryBucket))
+		if s.isRetired(3, 0) {
+			t.Error("expected no retirement")
+		}
+		s.setRules()
+	})
+}
+
+// The first call has decided the versioned generation, and has failed afterwards.
+func TestUnfinishedSettlementBlocksNoRequestAndIsRepeated(t *testing.T) {
+	t.Parallel()
+	runExpiryScript(t, topology3Plus1, false, func(s *expiryScript) {
+		s.putVersion(scriptKey)
+		s.setRules(isolateNodes(3))
+		ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+		defer cancel()
+		if s.getObjects().EnableVersioning(ctx, expiryBucket) == nil || s.putVersion(scriptKey).IsNull() {
+			t.Fatal("expected a failed enabling, and a versioned bucket")
+		}
+		s.requireNoError(s.getObjects().EnableVersioning(s.ctx, expiryBucket))
+		if !s.isRetired(3, 0) {
+			t.Error("expected the second call to retire the absent disk")
+		}
+		s.setRules()
+	})
+}
+
+func TestEnablingSucceedsOnANodeThatMissesADisk(t *testing.T) {
+	t.Parallel()
+	runExpiryScript(t, topology3Plus1, false, func(s *expiryScript) {
+		s.putVersion(scriptKey)
+		s.network.Partition([]layout.NodeIndex{4}, []layout.NodeIndex{3})
+		s.requireNoError(s.getProcess(4).Objects.EnableVersioning(s.ctx, expiryBucket))
+		if s.isRetired(3, 0) {
+			t.Error("expected no retirement")
+		}
+		s.network.Heal()
 	})
 }

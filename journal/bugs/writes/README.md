@@ -29,6 +29,8 @@
 | [leads-2](leads-2.md) | after a future date is corrected, every write is refused |
 | [leads-3](leads-3.md) | a pause deleted the shards of a download |
 | [leads-10](leads-10.md) | on two or three nodes, one wrong clock deletes multipart uploads |
+| [links-1](links-1.md) | the enabling of versioning blocked its bucket, or failed within parity |
+| [links-3](links-3.md) | the removal of an old version made a running copy fail |
 | [markers-1](markers-1.md) | a failed write destroyed the version `null` after the enabling |
 | [markers-2](markers-2.md) | an abandoned PUT took effect after a conditional DELETE got 204 |
 | [markers-3](markers-3.md) | an object from before the enabling had an id instead of `null` |

@@ -12,7 +12,7 @@ The fence refuses only commits. Healing and write-backs still spread a record of
 
 ## Fix
 
-The enabling first copies every record to all disks of each set in which the bucket has an object, and retires the disks that stay absent. [The decision](../../decisions/writes/enabling-and-failed-writes.md) has the options, and what remains.
+Before it is acknowledged, the enabling puts every change on a quorum, in each set in which the bucket has an object, and retires the disks that stay absent. [The decision](../../decisions/writes/enabling-and-failed-writes.md) has the options, and what remains.
 
 ## Test
 

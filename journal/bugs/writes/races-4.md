@@ -12,7 +12,7 @@ A removal had no request id, so the disks did not count it in the idle time of i
 
 ## Fix
 
-A client's removal that replaces the head registers its beginning, and still does not check its own client. It registers its real age, or a batch would overtake itself. An expiry of a version registers nothing.
+A client's removal of the newest version registers its beginning, and still does not check its own client. It registers its real age, or a batch would overtake itself. An expiry of a version registers nothing.
 
 ## Test
 
