@@ -58,7 +58,9 @@ func (f *adminFlags) printResult(output io.Writer, result any, printText func(io
 func bindAdminAction(command *cobra.Command, action adminAction) *cobra.Command {
 	var flags adminFlags
 	flags.registerAll(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error { return flags.runAction(command, arguments, action) }
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runAction(command, arguments, action)
+	}
 	return command
 }
 
@@ -114,7 +116,7 @@ func (f *s3ConnectionFlags) connectToLocalCluster(ctx context.Context) ([]*s3cli
 	}
 	// The default profile is older than a trial cluster, and cannot be meant for it.
 	hasDefaultKey := path != devClusterFile && (profile.Credentials.HasKeys() || profile.CredentialProcess != "")
-	if hasDefaultKey || os.Getenv("AWS_ACCESS_KEY_ID")+os.Getenv("AWS_PROFILE") != "" {
+	if hasDefaultKey || profile.environment.Credentials.HasKeys() || profile.environment.SharedConfigProfile != "" {
 		given, _, err := (&s3ConnectionFlags{endpoints: endpoints}).loadAWSConfig(ctx)
 		if err != nil {
 			return nil, err

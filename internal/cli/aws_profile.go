@@ -23,6 +23,8 @@ type awsProfile struct {
 	// endpoint is that for S3, or empty.
 	endpoint string
 	paths    []string
+	// environment has the AWS variables, under any of their names.
+	environment awsconfig.EnvConfig
 }
 
 // loadAWSProfile returns a profile without settings if the files lack it. LoadDefaultConfig reports that, if the profile is required.
@@ -31,7 +33,7 @@ func loadAWSProfile(ctx context.Context, name string) (awsProfile, error) {
 	if err != nil {
 		return awsProfile{}, err
 	}
-	profile := awsProfile{name: cmp.Or(name, environment.SharedConfigProfile, awsconfig.DefaultSharedConfigProfile), paths: []string{
+	profile := awsProfile{environment: environment, name: cmp.Or(name, environment.SharedConfigProfile, awsconfig.DefaultSharedConfigProfile), paths: []string{
 		cmp.Or(environment.SharedConfigFile, awsconfig.DefaultSharedConfigFilename()),
 		cmp.Or(environment.SharedCredentialsFile, awsconfig.DefaultSharedCredentialsFilename()),
 	}}

@@ -121,14 +121,14 @@ func (f *s3ConnectionFlags) loadProfile(ctx context.Context) (awsProfile, error)
 	if err != nil {
 		return profile, fmt.Errorf("load the AWS configuration: %w", err)
 	}
-	if f.profile == "" && (os.Getenv("AWS_ACCESS_KEY_ID") == "") != (os.Getenv("AWS_SECRET_ACCESS_KEY") == "") {
+	if f.profile == "" && !profile.environment.Credentials.HasKeys() && os.Getenv("AWS_ACCESS_KEY_ID")+os.Getenv("AWS_SECRET_ACCESS_KEY") != "" {
 		// The SDK would go on with the key of a profile.
 		return profile, errors.New("no credentials: only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY is set")
 	}
 	if profile.endpoint == "" && len(f.endpoints) == 0 && (f.profile != "" || os.Getenv("AWS_ENDPOINT_URL")+os.Getenv("AWS_ENDPOINT_URL_S3") == "") {
 		err = profile.checkAbsent(endpointSettingPattern)
 	}
-	if err == nil && !profile.Credentials.HasKeys() && (f.profile != "" || os.Getenv("AWS_ACCESS_KEY_ID") == "") {
+	if err == nil && !profile.Credentials.HasKeys() && (f.profile != "" || !profile.environment.Credentials.HasKeys()) {
 		err = profile.checkAbsent(accessKeySettingPattern)
 	}
 	return profile, err

@@ -92,12 +92,19 @@ def test_complete_listing_is_read_once(program: FakeProgram, consumer: str) -> N
     reader = shardwalk.scan("s3://bucket", program=program.write_script())
     assert CONSUMERS[consumer](reader) == reader.summary.object_count == 60000
     program.assert_ended()
-    if consumer in ("iteration", "dataset", "polars from_arrow"):  # These only ask for the next batch.
+    if consumer in ("iteration", "polars from_arrow"):  # These only ask for the next batch.
         assert list(reader) == []
         return
-    for read_again in (list, CONSUMERS[consumer]):
+    for read_again in (list,) if consumer == "dataset" else (list, CONSUMERS[consumer]):
         with pytest.raises(Exception, match="already been read"):
             read_again(reader)
+
+
+def test_rows_after_the_head_of_a_scanner_are_not_iterated(program: FakeProgram) -> None:
+    with shardwalk.scan("s3://bucket", program=program.write_script()) as reader:
+        assert len(pyarrow.dataset.Scanner.from_batches(reader).head(5)) == 5
+        with pytest.raises(shardwalk.ScanError, match="already been read"):
+            list(reader)
 
 
 def test_rows_of_an_exported_stream_are_not_iterated(program: FakeProgram) -> None:

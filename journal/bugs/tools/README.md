@@ -12,7 +12,7 @@
 | [connectors-10](connectors-10.md) | the proxy aborted transfers from a node at its connection limit |
 | [connectors-11](connectors-11.md) | `ls --resume` joined the keys of two buckets |
 | [connectors-12](connectors-12.md) | an output replaced the symbolic link that named it |
-| [copies-1](copies-1.md) | two gaps in the new runbooks lost writes |
+| [copies-1](copies-1.md) | three gaps in the new runbooks lost writes |
 | [diff-recorded-prefix](diff-recorded-prefix.md) | `diff` of two manifests named keys differently than `diff` with their location |
 | [failover-2](failover-2.md) | the tools and the proxy kept meeting a silent rack |
 | [field-4](field-4.md) | a misread AWS profile sent `sync --delete` to the other store |

@@ -10,4 +10,6 @@
 
 **Wrong guess:** that overriding `read_next_batch` covers all readers. `Scanner.from_batches` uses the C++ reader directly, so the process's `read` refuses other threads too.
 
-**Tests:** `test_rows_of_an_exported_stream_are_not_iterated`. `test_complete_listing_is_read_once` used to accept an empty iteration after any consumer, and now expects the error.
+A tester then showed the reverse order (copies-9): iteration after `Scanner.from_batches(...).head()`. `read_next_batch` now refuses if the stream has advanced outside its own calls. Two scanners on one reader remain undetected, because neither calls Python code of the reader.
+
+**Tests:** `test_rows_after_the_head_of_a_scanner_are_not_iterated`, `test_rows_of_an_exported_stream_are_not_iterated`. `test_complete_listing_is_read_once` used to accept an empty iteration after any consumer, and now expects the error.

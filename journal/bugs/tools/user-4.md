@@ -8,6 +8,8 @@
 
 **Fix.** The local cluster supplies its root key only if no credentials are configured. If both the system's cluster file and a `shardwalk dev` in the current directory exist, the command stops. The same mistake elsewhere: with only one of the two key variables set, the SDK went on with the default profile's key. That is now an error.
 
+A tester found that the SDK's other names, such as `AWS_ACCESS_KEY`, still led to the root key (copies-12). The check now asks the SDK.
+
 **A trade-off.** Counting the default profile for a `shardwalk dev` in the current directory would break the quick start for everyone who has an AWS account, so it counts only for other clusters.
 
 **Test:** `TestLocalClusterUsesTheRootKeyOnlyIfNoKeyIsGiven`.

@@ -1,5 +1,6 @@
 """Lists a bucket as Arrow record batches."""
 
+import contextlib
 import os
 import shutil
 import threading
@@ -21,7 +22,8 @@ class ScanReader(pyarrow.ipc.RecordBatchStreamReader):  # type: ignore[misc]
     def __init__(self, process: ListingProcess) -> None:
         self._process = process
         self._consumer_lock = threading.Lock()
-        self._is_read_in_batches = False
+        # It is where the last call of read_next_batch has ended.
+        self._batch_offset: int | None = None
         super().__init__(process)
         self._first_batch_offset = process.offset
 
@@ -36,21 +38,26 @@ class ScanReader(pyarrow.ipc.RecordBatchStreamReader):  # type: ignore[misc]
         return super().read_all()
 
     def read_next_batch(self) -> pyarrow.RecordBatch:
-        """Read one batch. It raises `ScanError` if `read_all` or an exported stream has taken the rows."""
-        self._acquire_batches()
-        return super().read_next_batch()
+        """Read one batch. It raises `ScanError` if another consumer has taken rows."""
+        with self._acquire_batch():
+            return super().read_next_batch()
 
     def read_next_batch_with_custom_metadata(self) -> object:
         """Like `read_next_batch`."""
-        self._acquire_batches()
-        return super().read_next_batch_with_custom_metadata()
+        with self._acquire_batch():
+            return super().read_next_batch_with_custom_metadata()
 
-    def _acquire_batches(self) -> None:
-        """An exported stream is read by a thread that outlasts its query, so the rest of its rows are no one else's."""
-        if not self._is_read_in_batches and not self._consumer_lock.acquire(blocking=False):
-            self._process.raise_failure()
+    @contextlib.contextmanager
+    def _acquire_batch(self) -> Iterator[None]:
+        """A scanner's thread reads on after its query has ended, so the rest of the rows are no one else's."""
+        self._process.raise_failure()
+        is_first = self._batch_offset is None and self._consumer_lock.acquire(blocking=False)
+        if self._process.offset != (self._first_batch_offset if is_first else self._batch_offset):
             raise ScanError(ALREADY_READ_MESSAGE)
-        self._is_read_in_batches = True
+        try:
+            yield
+        finally:
+            self._batch_offset = self._process.offset
 
     def _generate_all_batches(self) -> Iterator[pyarrow.RecordBatch]:
         self._acquire_rows()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestOnlineBackup(t *testing.T) {
@@ -72,6 +73,7 @@ func TestSecondSite(t *testing.T) {
 	// The first site acknowledges writes that are never replicated.
 	requireSuccess(t, errors.Join(first.tryPut("unreplicated", []byte("new"), nil), first.tryPut("02/00002", []byte("newer"), nil), first.tryDelete("03/00003")))
 	unreplicated := first.describeObjects("results")
+	time.Sleep(time.Second) // As the step says. A change of headers alone shows only in the time, which has whole seconds.
 	operator.runStep("user/sync.md", "3. After a failover")
 	second.putVariedObjects(3)
 	requireSuccess(t, second.tryDelete("01/00001"))
@@ -82,6 +84,13 @@ func TestSecondSite(t *testing.T) {
 	expectDigests(t, expected, first.describeObjects("results"))
 	operator.runSync(0, commands[0][:slices.Index(commands[0], "--every")]...)
 	expectDigests(t, expected, second.describeObjects("results"))
+
+	// A first site that has lost its objects gets all of them.
+	rebuilt, listIndex := startCluster(t, "results"), slices.Index(commands[1], "--keys-from")
+	operator = newUser(rebuilt)
+	operator.writeProfile("second-site", second)
+	operator.runSync(0, slices.Delete(commands[1], listIndex, listIndex+2)...)
+	expectDigests(t, expected, rebuilt.describeObjects("results"))
 }
 
 func TestCopyWithinAClusterKeepsETagsAndHeaders(t *testing.T) {
