@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (s *Service) decideFailedWrites(ctx context.Context, set layout.SetIndex, m
 // decideChanges gives every member the fences, and then puts what any member has accepted before them on a quorum. Unlike
 // drain, it does not wait until a slow member has the changes of the others.
 func (t *tail) decideChanges(ctx context.Context) error {
-	if err := t.readToHeads(ctx); err != nil {
+	if _, err := t.readToHeads(ctx); err != nil {
 		return err
 	}
 	fences := keySet{}
@@ -112,22 +113,38 @@ func (t *tail) decideChanges(ctx context.Context) error {
 	if err := t.repairKeys(ctx, fences); err != nil {
 		return err
 	}
-	if err := t.readToHeads(ctx); err != nil {
+	statuses, err := t.readToHeads(ctx)
+	if err != nil {
 		return err
 	}
 	undecided, err := t.selectUndecidedKeys(ctx)
 	if err != nil {
 		return err
 	}
-	return t.repairKeys(ctx, undecided)
+	// The repair involves the holders of those changes, and the fastest quorum.
+	reduced := *t.membership
+	reduced.members = 0
+	for id, holders := range t.holders {
+		if _, isUndecided := undecided[id.key]; isUndecided && holders.Count() < t.client.layout.Quorum() {
+			reduced.members |= holders
+		}
+	}
+	fastest := slices.SortedFunc(t.members.All(), func(first, second layout.DiskIndex) int {
+		return cmp.Compare(statuses.byDisk[first].SyncLatency, statuses.byDisk[second].SyncLatency)
+	})
+	for _, index := range fastest[:t.client.layout.Quorum()] {
+		reduced.members = reduced.members.With(index)
+	}
+	repairer := &tail{membership: &reduced, metrics: t.metrics}
+	return repairer.repairKeys(ctx, undecided)
 }
 
-func (t *tail) readToHeads(ctx context.Context) error {
+func (t *tail) readToHeads(ctx context.Context) (*replies[diskapi.Status], error) {
 	heads, err := t.inspectMembers(ctx)
 	for err == nil && t.selectBehind(t.read, heads) != 0 {
 		err = t.readBatch(ctx, t.selectBehind(t.read, heads))
 	}
-	return err
+	return heads, err
 }
 
 // selectUndecidedKeys returns the keys of the changes that no quorum is known to have or to have replaced. The logs alone

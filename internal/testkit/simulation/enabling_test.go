@@ -18,7 +18,7 @@ var _ = registerMutations([]mutation{
 		{"store/bucket/versioning.go", "return s.SettleSet(ctx, set.ID)", "return nil"},
 	}},
 	{"enabling leaves a failed write on a disk that has returned", "TestFailedWriteDoesNotReplaceTheNullVersion", []sourceEdit{
-		{"store/heal/settle.go", "t.repairKeys(ctx, undecided)", "t.repairKeys(ctx, map[int]keySet{0: undecided}[1])"},
+		{"store/heal/settle.go", "repairer.repairKeys(ctx, undecided)", "repairer.repairKeys(ctx, map[int]keySet{0: undecided}[1])"},
 	}},
 })
 

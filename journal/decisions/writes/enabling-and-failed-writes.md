@@ -25,7 +25,7 @@ It settled behind the fence, before the decision, so that no bucket was ever ver
 
 | case | first form | now |
 | --- | --- | --- |
-| writes, and one disk 200 times slower (links-1) | no answer in 40 s, and the bucket was blocked for 2 s again and again | 200 after 2.6 to 9.4 s; no read blocked |
+| writes, and one disk 200 times slower (links-1) | no answer in 40 s, and the bucket was blocked for 2 s again and again | 200 after 2.1 to 4.4 s in nine runs; no read blocked |
 | the gateway misses one node (links-2) | 503 after 25 s | 200 after 2.6 s |
 | during an import (links-4) | the script failed | 200 after 3.8 s; no read blocked |
 
@@ -34,6 +34,7 @@ Three changes were needed.
 1. **Settle after the decision.** The objection had been that every repeated PutBucketVersioning must then settle, and might retire disks. But a purge settles a set too, and its floor shows that. This alone ended the blocking, and still gave 503 with the slow disk.
 2. **Let a node of the set do it.** The first try called them in turn, and waited 25 s for a silent one. It now chooses among those that have just answered.
 3. **Do not wait until the slow disk has everything.** It needs only the fence, and the others need what it alone has. Choosing those changes by the logs was not enough: 307 of 461 seemed to be on a minority, because the slow disk logs a change after the others' cursors have passed it. A lookup on a quorum now excludes them, and the last check writes nothing.
+   On a busy machine, 3 of 14 runs still got 503: each write of that disk took 2 to 15 s, and the repair of a few writes in flight waited for a second one. The repair now involves only their holders and the fastest quorum. The one write of the fence remains, so a disk that needs over 25 s for it still causes a 503.
 
 ## Cost
 
