@@ -133,14 +133,18 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 		} else if !storage.IsSuperseded(copyErr) {
 			return copyErr
 		}
-		r.noteVanished(next.object)
 		current, err := transfer.Fetch(ctx, r.retrier, func() (storage.Object, error) { return r.source.FindListed(ctx, listed.Name) })
 		isGone := errors.Is(err, storage.ErrNotFound) || err == nil && current.Size < 0
+		mayHaveMoved := isGone || err != nil || !r.source.IsDirectory() || !directory.IsWrittenInPlace(next.object, current)
+		if r.vanished.add(next.object, r.source); mayHaveMoved {
+			r.noteUncopied(next.object, isGone)
+		}
 		hasChanged = hasChanged || r.isOtherVersion(listed, current)
 		switch {
 		case err != nil && !isGone:
 			return err
 		case isGone || versionCount == maxVersionCount && hasChanged:
+			r.noteUncopied(listed, isGone)
 			r.skipObject(next, current, isGone)
 			return nil
 		case versionCount == maxVersionCount && r.source.IsDirectory():
@@ -148,12 +152,10 @@ func (r *run) copyCurrentVersion(ctx context.Context, next task, publisher *publ
 		case versionCount == maxVersionCount:
 			return fmt.Errorf("the source lists the object, but does not return it: %w", copyErr)
 		}
-		// The vanished version may have been renamed, and the destination's object may be its copy.
-		mayBeRotated := next.action == actionReplace && (!r.source.IsDirectory() || !directory.IsWrittenInPlace(next.object, current))
 		if next.object = current; r.destination.CheckName(current.Name, current.Size) != nil {
 			r.skipObject(next, current, false)
 			return nil
-		} else if !mayBeRotated {
+		} else if !mayHaveMoved || next.action != actionReplace {
 			continue
 		}
 		if isAdmitted, err := r.admitReplacement(ctx, next); !isAdmitted {
@@ -179,7 +181,8 @@ func (r *run) skipObject(next task, current storage.Object, isGone bool) {
 	}
 	// No size or digest identifies an earlier state of it under a former name. An overwrite in a bucket keeps nothing of that.
 	r.hasSkippedChangingObject = r.hasSkippedChangingObject || r.source.IsDirectory() || next.action == actionAdd
-	r.noteVanished(current)
+	r.vanished.add(current, r.source)
+	r.noteUncopied(current, false)
 	r.reportLocked(Event{Kind: Warned, Name: current.Name, Err: errors.New("skipped, because it keeps changing")})
 }
 

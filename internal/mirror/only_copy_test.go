@@ -199,6 +199,40 @@ func TestRotationThatAListingMissesIsCopiedBeforeTheReplacement(t *testing.T) {
 	})
 }
 
+// The second listing is within the second of the rename, so its replacement is skipped.
+func TestRenameOntoAnotherKeyDuringAListingKeepsTheObject(t *testing.T) {
+	runInDirection(t, betweenStores, func(f *fixture) {
+		f.prepareRename()
+		f.source.write(contents{"a": "overwritten"})
+		f.destination.write(contents{"a": "overwritten"})
+		time.Sleep(time.Minute)
+		f.renameDuringListings("z", "a")
+		f.sync()
+		f.expectContent("the renamed object")
+		time.Sleep(time.Minute)
+		f.sync()
+		f.destination.expect(f.source.read())
+	})
+}
+
+func TestSmallFileThatIsRewrittenFailsNoOtherReplacement(t *testing.T) {
+	for _, content := range []string{"longer", "2"} {
+		runInDirection(t, up, func(f *fixture) {
+			f.destination.write(contents{"b": "1111"})
+			f.source.write(contents{"a": "2222", "b": "has grown", "latin\xe9": "1"}) // A failure prevents a second listing.
+			var rewrite sync.Once
+			f.interceptSourceReads(func(base string) error {
+				if base == "a" {
+					rewrite.Do(func() { f.source.write(contents{"a": content}) })
+				}
+				return nil
+			})
+			f.expectFailure("1 of the keys failed")
+			f.destination.expect(contents{"a": content, "b": "has grown"})
+		})
+	}
+}
+
 func TestFileThatFailsDoesNotStopAnotherOfItsSize(t *testing.T) {
 	runInDirection(t, up, func(f *fixture) {
 		f.destination.write(contents{"a": "1111"})

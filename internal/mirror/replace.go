@@ -110,7 +110,8 @@ func (r *run) noteIfMoved(ctx context.Context, object storage.Object) {
 		return
 	}
 	if current, err := r.source.FindListed(ctx, object.Name); errors.Is(err, storage.ErrNotFound) || err == nil && !directory.IsWrittenInPlace(object, current) {
-		r.noteVanished(object)
+		r.vanished.add(object, r.source)
+		r.noteUncopied(object, err != nil)
 	}
 }
 
@@ -167,6 +168,8 @@ func (r *run) admitReplacement(ctx context.Context, next task) (bool, error) {
 	// replacement, so it leaves that to the next run: its object has changed during this one.
 	nameHash, isRecent := xxh3.HashString(old.Name), r.isWrittenDuringListing(next.object)
 	if isRecent && r.listingCount > 1 && !r.owedNames.contains(nameHash) {
+		r.vanished.add(next.object, r.source) // It may have been renamed to this name.
+		r.noteUncopied(next.object, false)
 		r.skipObject(next, next.object, true)
 		return false, nil
 	}

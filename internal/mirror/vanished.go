@@ -45,7 +45,7 @@ func (s *numberSet) contains(number uint64) bool {
 // Sizes alone would prevent every delete from a busy bucket of small objects, in which objects of every size vanish.
 type contentSet struct {
 	// sizesWithoutDigest is the subset of sizes for the objects that are not in digests, and sizesWithUnprovenDigest
-	// that for the ETags that only look like an MD5.
+	// that for the ETags that only look like an MD5, and for other weak evidence.
 	sizes, sizesWithoutDigest, sizesWithUnprovenDigest, digests numberSet
 }
 
@@ -102,7 +102,18 @@ func (s *contentSet) matchContent(size int64, findDigest func() *storage.Digest)
 // noteVanished takes an object that vanished before it was copied, perhaps to another name.
 func (r *run) noteVanished(object storage.Object) {
 	r.vanished.add(object, r.source)
-	r.replacements.uncopied.add(object, r.source)
+	r.noteUncopied(object, true)
+}
+
+// noteUncopied takes a version that is not copied. isGone means that its name has no later one. A busy directory rewrites
+// small files of every size all the time, so those cause another listing, but fail no replacement.
+func (r *run) noteUncopied(object storage.Object, isGone bool) {
+	if uncopied := &r.replacements.uncopied; r.source.IsDirectory() && !isGone && object.Size < startBytes {
+		uncopied.sizesWithUnprovenDigest.add(uint64(object.Size))
+		uncopied.sizes.add(uint64(object.Size))
+	} else {
+		uncopied.add(object, r.source)
+	}
 }
 
 // mayBeVanished reports whether extra, an object of the destination, may have the content of a vanished object.
