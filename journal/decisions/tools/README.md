@@ -12,3 +12,4 @@
 | [python-package](python-package.md) | How `accelerate` reached a thirteenth of boto3's time, and why `scan` spools its rows. |
 | [watch-failover](watch-failover.md) | Why watches were lost under overload, and a bounded second read. |
 | [runbooks](runbooks.md) | A recovery and a return from a second site copy only named keys, and a mirror does not follow a loss. |
+| [sync-safety](sync-safety.md) | When a file is settled, a copy is confirmed, and a delete or a replacement has enough evidence. |
