@@ -99,12 +99,6 @@ func (s *contentSet) matchContent(size int64, findDigest func() *storage.Digest)
 	return matchNone
 }
 
-// noteVanished takes an object that vanished before it was copied, perhaps to another name.
-func (r *run) noteVanished(object storage.Object) {
-	r.vanished.add(object, r.source)
-	r.noteUncopied(object, true)
-}
-
 // noteUncopied takes a version that is not copied. isGone means that its name has no later one. A busy directory rewrites
 // small files of every size all the time, so those cause another listing, but fail no replacement.
 func (r *run) noteUncopied(object storage.Object, isGone bool) {
@@ -116,7 +110,8 @@ func (r *run) noteUncopied(object storage.Object, isGone bool) {
 	}
 }
 
-// mayBeVanished reports whether extra, an object of the destination, may have the content of a vanished object.
+// mayBeVanished reports whether extra, an object of the destination, may have the content of an object
+// that vanished before it was copied, perhaps to another name.
 func (r *run) mayBeVanished(ctx context.Context, extra storage.Object) bool {
 	return r.vanished.matchContent(extra.Size, func() *storage.Digest { return r.copier.FindDestinationDigest(ctx, extra) }) != matchNone
 }
