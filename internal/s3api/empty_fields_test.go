@@ -28,6 +28,7 @@ func TestDeleteRequestRefusesElementsThatItWouldOmit(t *testing.T) {
 		"<Object><Key>a</Key><LastModifiedTime/></Object>",
 		"<Object><Key>a</Key><VersionId>null</VersionId><VersionId/></Object>",
 		"<Object><Key>a</Key><VersionId><Id>null</Id></VersionId></Object>",
+		"<Object><Key>a</Key>null</Object>",
 		"<Object><Key>a</Key><Key>b</Key></Object>",
 		"<Object><Key>a<b>c</b></Key></Object>",
 		"<Object><Key>a</Key></Object><VersionId>null</VersionId>",
@@ -57,6 +58,7 @@ func TestWriteRefusesAFieldThatItWouldTakeForAbsent(t *testing.T) {
 	}
 	for name, values := range map[string][]string{
 		"Content-Range": {""}, "X-Amz-Write-Offset-Bytes": {""}, "X-Amz-Metadata-Directive": {""}, "X-Amz-Mp-Object-Size": {""},
+		"X-Amz-Object-Lock-Mode": {""}, "X-Amz-Server-Side-Encryption-Customer-Key": {""},
 		copySourceHeader + "-Range": {""}, copySourceHeader + "-If-Match": {""}, copySourceHeader + "-If-None-Match": {"", ",", `"*"`},
 		copySourceHeader + "-If-Modified-Since": {"", "yesterday"}, copySourceHeader + "-If-Unmodified-Since": {"", "2030-01-01"},
 	} {

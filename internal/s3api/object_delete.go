@@ -110,6 +110,8 @@ type deleteTarget struct {
 	LastModifiedTime, Size *string
 	// Unknown names any other element, which may be a misspelled condition.
 	Unknown xml.Name `xml:",any"`
+	// Text is outside every element, and may be an ID without its tags.
+	Text string `xml:",chardata"`
 
 	// version is VersionID, or nil for a delete of the current version.
 	version *record.VersionID
@@ -211,6 +213,9 @@ func parseDeleteRequest(content []byte) (*deleteRequest, error) {
 		}
 		if target.Unknown.Local != "" {
 			return nil, newMalformedXML("an Object has the unknown element %.40q; expected Key, VersionId or ETag", target.Unknown.Local)
+		}
+		if text := strings.TrimSpace(target.Text); text != "" {
+			return nil, newMalformedXML("an Object has the text %.40q outside its elements", text)
 		}
 		for index, etag := range target.ETags {
 			target.ETags[index] = strings.TrimSpace(etag) // A formatted document has line breaks around it.

@@ -32,7 +32,7 @@ func checkWriteConditionHeaders(selected *operation, header http.Header) error {
 	return nil
 }
 
-// isSelectingHeader reports whether a header decides if a write takes effect, or what it replaces its object with. Its
+// isSelectingHeader reports whether a header decides if a write takes effect, what it stores, or how that is protected. Its
 // empty value has no meaning, unlike that of an attribute such as x-amz-tagging, which requests none.
 func isSelectingHeader(name string) bool {
 	switch name {
@@ -40,7 +40,8 @@ func isSelectingHeader(name string) bool {
 		"X-Amz-Mp-Object-Size", "X-Amz-Expected-Bucket-Owner", "X-Amz-Source-Expected-Bucket-Owner":
 		return true
 	}
-	return strings.HasPrefix(name, copySourceHeader) || strings.HasPrefix(name, "X-Amz-If-Match-")
+	return strings.HasPrefix(name, copySourceHeader) || strings.HasPrefix(name, "X-Amz-If-Match-") ||
+		strings.HasPrefix(name, "X-Amz-Object-Lock-") || name == "X-Amz-Server-Side-Encryption-Customer-Key"
 }
 
 // checkSelectingHeaders refuses a value that a write would take for an absent header.

@@ -232,7 +232,7 @@ func (c *interleaving) checkSecondOperation(fault stepFault, waitForFirst func()
 func TestInterleavedVersionOperationsDoNotChangeLaterHistory(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	for _, kinds := range []string{"v", "vv", "vm", "vmm", "vmv", "vvm", "vvv"} {
+	for _, kinds := range []string{"v", "vv", "vm", "vmm", "vmv", "vvm", "vvv", "mvv"} {
 		for _, fault := range []stepFault{faultPartial, faultLagging, faultLate, faultStalled} {
 			t.Run(fmt.Sprint(kinds, ",", fault), func(t *testing.T) {
 				t.Parallel()

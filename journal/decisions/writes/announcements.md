@@ -49,7 +49,7 @@ It now checks the head before its announcement too, and releases the lock before
 ## Evidence
 
 `TestInterleavedVersionOperationsDoNotChangeLaterHistory` interrupts a PUT, a DELETE, an expiry and each removal at each commit and promise. The step reaches one disk, or arrives late, or stalls while the request goes on, or reaches one disk while another lags, an abandoned request follows and healing copies the promises.
-A second operation then succeeds, and no version may appear or vanish afterwards. With eight initial histories, about 3,500 cases passed; the test keeps seven. Release 0.4.0 fails 51 of the 700 cases of three histories and two of the faults.
+A second operation then succeeds, and no version may appear or vanish afterwards. Its eight initial histories give about 3,500 cases. Release 0.4.0 fails 51 of the 700 cases of three histories and two of the faults.
 
 The review's scripts (`test/reproductions/writes/prototype-*`) and those of the bugs held in three runs each.
 
