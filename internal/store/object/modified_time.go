@@ -19,6 +19,8 @@ const (
 	sharedSecondMillis = millisPerSecond - 1
 	// A time that is further ahead than maxInheritedSkew comes from a wrong clock, and does not pass to the next version.
 	maxInheritedSkew = 15 * time.Minute
+	// With correct clocks, no time is raised beyond the end of the next second. maxRaisedSkew adds a margin to that.
+	maxRaisedSkew = 2500 * time.Millisecond
 	// priorTimeTimeout lets a write replace an object that cannot be read.
 	priorTimeTimeout = 2 * time.Second
 	// copyTimeTag follows the name of an upload in record.SpaceUploadDecision. maxNotedUploads bounds those records for one copy.
@@ -46,7 +48,12 @@ func (s *Store) raiseModifiedTime(summary *record.Summary, write *quorum.Write) 
 	if !mayChange {
 		return
 	}
-	chosen := chooseModifiedMillis(summary.ModifiedMillis, priorMillis, max(s.client.Now().UnixMilli(), write.GetSetClockMillis()), write.GetKeyQuietTime())
+	nowMillis, keyIdleTime := max(s.client.Now().UnixMilli(), write.GetSetClockMillis()), write.GetKeyIdleTime()
+	// Slow writes that end together must not each add a second, or the object would be newer than a later enabling of versioning.
+	if priorMillis-nowMillis < maxRaisedSkew.Milliseconds() {
+		keyIdleTime = write.GetKeyQuietTime()
+	}
+	chosen := chooseModifiedMillis(summary.ModifiedMillis, priorMillis, nowMillis, keyIdleTime)
 	fraction, leadSeconds := chosen%millisPerSecond, chosen/millisPerSecond-priorMillis/millisPerSecond
 	// The disks learn a raised time only at its commit. So both the raised write and one that overlaps it may share the next second.
 	if leadSeconds == 0 || chosen != summary.ModifiedMillis || leadSeconds == 1 && write.HasPendingPredecessor() {

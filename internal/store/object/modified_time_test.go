@@ -222,3 +222,28 @@ func TestSlowUploadsThatEndTogetherKeepTheNullVersion(t *testing.T) {
 		f.expectVersion(record.VersionID{}, newData(1<<20))
 	})
 }
+
+// The gateway of the overwrite has just seen the counter of the fast clock, so its own is directly above that.
+func TestLaterOverwriteExceedsTheTimeOfAFastClock(t *testing.T) {
+	t.Parallel()
+	for _, isVersioned := range []bool{false, true} {
+		runDefaultFixture(t, func(f *fixture) {
+			if isVersioned {
+				f.enableVersioning()
+			}
+			ahead := f.newGateway(Options{})
+			ahead.client.Now = func() time.Time { return time.Now().Add(20 * time.Second) }
+			for range 2 {
+				_, err := ahead.Put(f.Context(), testBucket, "key", nil, newBody(newData(1)))
+				f.check(err)
+			}
+			time.Sleep(2 * time.Second)
+			_, stored := f.readStored()
+			f.store.client.ObserveCounter(stored.Version.Counter)
+			f.put("key", newData(2))
+			if previous, actual := stored.ModifiedMillis/millisPerSecond, f.readModifiedSeconds("key"); actual <= previous {
+				f.Errorf("isVersioned=%t: expected a time above %d, actual %d", isVersioned, previous, actual)
+			}
+		})
+	}
+}

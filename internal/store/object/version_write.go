@@ -186,7 +186,7 @@ func (s *Store) raiseVersionTime(summary *record.Summary, write *quorum.Write) {
 	}
 	// commitPrepared keeps the time of a slow gateway near its set's clock. The time therefore exceeds every retired id that has expired.
 	startMillis := max(summary.ModifiedMillis, write.ID.GetUnixMillis()-s.options.UploadLifetime.Milliseconds())
-	summary.ModifiedMillis = chooseVersionMillis(startMillis, priorMillis, write.GetNewestVersionMillis(), max(s.client.Now().UnixMilli(), write.GetSetClockMillis()), write.GetKeyQuietTime())
+	summary.ModifiedMillis = chooseVersionMillis(startMillis, priorMillis, write.GetNewestVersionMillis(), max(s.client.Now().UnixMilli(), write.GetSetClockMillis()), write.GetKeyIdleTime())
 }
 
 // chooseVersionMillis is chooseModifiedMillis for a version, whose time must exceed newestMillis whatever the clocks say.

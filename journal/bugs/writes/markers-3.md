@@ -12,14 +12,16 @@ A raised time may rise by another second if the key has been idle for one. The i
 
 ## Fix
 
-That rule now also needs a second between the counters of the two writes (`GetKeyQuietTime`). The times of versions follow the same rule.
+That rule now also needs a second between the counters of the two writes (`GetKeyQuietTime`). That applies only to a time that is under 2.5 s ahead, in an unversioned bucket.
 
 The first attempt capped a raise at the second after the clock's. `TestInheritedTimeRisesWithTheClock` refuted it: a time that a fast clock has left must keep rising until the true time has caught up.
 
+The second compared the counters for every time, and for versions too. An independent model's test refuted it (announcements-1): a gateway that has just seen the counter of a fast clock takes the next one, so an overwrite 2 s later kept its second, and `If-Modified-Since` got 304.
+
 ## Test
 
-`TestSlowUploadsThatEndTogetherKeepTheNullVersion`.
+`TestSlowUploadsThatEndTogetherKeepTheNullVersion` and `TestLaterOverwriteExceedsTheTimeOfAFastClock`.
 
 ## Cost
 
-Slow uploads that end within one second share it, as quick overwrites do.
+Slow uploads that end within one second share it, as quick overwrites do. So can an overwrite whose gateway has just seen the counter of a fast clock, if the old time had been raised and is under 2.5 s ahead.
