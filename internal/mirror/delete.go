@@ -22,8 +22,11 @@ func (r *run) deleteExtras(ctx context.Context, last *plan) error {
 		return err
 	}
 	var deleteCount int64
-	err := sorted.Visit(r.extras.Iterate(), func(_, _ []byte) error {
+	err := sorted.Visit(r.extras.Iterate(), func(name, _ []byte) error {
 		deleteCount++
+		if destination, isDirectory := r.destination.(*directory.Directory); isDirectory && r.options.Mode != Check {
+			return destination.CheckNotPeerFile(string(name))
+		}
 		return nil
 	})
 	if err == nil && r.options.Mode != Check {

@@ -196,3 +196,19 @@ func TestStatus200WithoutAWriteIsNoCopy(t *testing.T) {
 		})
 	}
 }
+
+// fatSystem has no change times.
+type fatSystem struct{ frozenTimes }
+
+func (fatSystem) MayLackChangeTimes(int) bool { return true }
+
+func TestOverwriteThatKeepsTheTimeIsCopiedWithoutChangeTimes(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		f.options.System = fatSystem{frozenTimes{f.options.System, unix.NsecToTimespec(time.Now().Add(-time.Hour).UnixNano())}}
+		for _, content := range []string{"1111", "2222"} {
+			f.source.write(contents{"a": content})
+			f.sync()
+			f.destination.expect(contents{"a": content})
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -110,4 +111,39 @@ func TestOverlapUnderOtherInodeNumbersIsRefused(t *testing.T) {
 			})
 		}
 	}
+}
+
+// cachingAliasSystem is a mount that does not show the entries that are created behind it.
+type cachingAliasSystem struct{ aliasSystem }
+
+func (s cachingAliasSystem) Stat(parent int, name string, stat *unix.Stat_t) error {
+	if strings.Contains(name, "-probe-") {
+		return unix.ENOENT
+	}
+	return s.aliasSystem.Stat(parent, name, stat)
+}
+
+func TestOverlapThatHidesItsProbesDeletesNothing(t *testing.T) {
+	runInDirection(t, local, func(f *fixture) {
+		f.destination.write(contents{"inner/a": "1"})
+		mountPoint, err := filepath.EvalSymlinks(f.source.path)
+		f.requireSuccess(err)
+		system := f.options.System
+		f.options.Deletes, f.options.System = true, cachingAliasSystem{aliasSystem{bindingSystem{system, mountPoint, f.destination.path + "/inner"}, new(sync.Map)}}
+		_, _ = f.trySync(f.Context()) // Its probes change the source, so it may defer the delete.
+		f.expectFailure("appear to overlap")
+		f.destination.expect(contents{"a": "1", "inner/a": "1"})
+	})
+}
+
+func TestFileThatMovesUpOnARemoteMountIsNoOverlap(t *testing.T) {
+	runInDirection(t, local, func(f *fixture) {
+		f.source.write(contents{"inner/a": "1"})
+		f.options.Deletes, f.options.System = true, remoteSystem{faultySystem{f.options.System, func(string, string) error { return nil }}}
+		f.sync()
+		f.waitForKernelClockTick()
+		f.requireSuccess(os.Rename(f.source.path+"/inner/a", f.source.path+"/a"))
+		f.sync()
+		f.expectEvents(Deleted, "inner/a")
+	})
 }

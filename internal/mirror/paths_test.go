@@ -144,6 +144,22 @@ func (plainSystem) GetAttribute(int, string) (bool, error) { return false, unix.
 
 func (plainSystem) SetAttribute(int, string, bool) error { return unix.ENOTSUP }
 
+// readOnlyAttributeSystem is a mount that refuses to write extended attributes.
+type readOnlyAttributeSystem struct{ directory.System }
+
+func (readOnlyAttributeSystem) SetAttribute(int, string, bool) error { return unix.EACCES }
+
+func TestMarkerIsADirectoryWhereAttributesAreRefused(t *testing.T) {
+	runInDirection(t, down, func(f *fixture) {
+		f.source.write(contents{"marked/": "", "marked/a": "1"})
+		f.options.System = readOnlyAttributeSystem{f.options.System}
+		f.sync()
+		for _, f.options.Mode = range []Mode{Write, Check} {
+			f.expectIdleSync()
+		}
+	})
+}
+
 func TestRestoreHasTheMarkersOfDirectoriesWithEntries(t *testing.T) {
 	runInDirection(t, down, func(f *fixture) {
 		if err := unix.Setxattr(f.destination.path, "user.test", []byte("1"), 0); err != nil || runtime.GOOS != "linux" {

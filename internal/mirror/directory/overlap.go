@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -126,7 +127,7 @@ func (w *walk) checkNotPeer(descriptor int, name string, hasOwnName bool) error 
 }
 
 func (w *walk) isLocal(descriptor int, stat *unix.Stat_t) bool {
-	device := uint64(stat.Dev) //nolint:unconvert // Its type depends on the platform.
+	device := getDevice(stat)
 	isLocal, isKnown := w.localDevices[device]
 	if !isKnown {
 		isLocal = w.system.IsLocal(descriptor)
@@ -163,4 +164,32 @@ func (d *Directory) hasPath(parent int, path string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// CheckNotPeerFile fails if the file name of this destination appears to be one that Peer has higher up. A union or a
+// caching mount hides the probes, but not that both have times which no copy of a sync has.
+func (d *Directory) CheckNotPeerFile(name string) error {
+	statFile := func(side *Directory, name string) (stat unix.Stat_t, isFound bool) {
+		err := side.withParent("stat", name, func(parent int, base string) error { return d.system.Stat(parent, base, &stat) })
+		return stat, err == nil && hasType(&stat, unix.S_IFREG)
+	}
+	lacksChangeTime := func(side *Directory, stat *unix.Stat_t) bool {
+		return stat.Ctim == stat.Mtim && d.system.MayLackChangeTimes(side.top)
+	}
+	_, suffix, hasSuffix := strings.Cut(name, "/")
+	if !hasSuffix || d.Peer == nil || !slices.ContainsFunc(slices.Concat(d.getMounts(), d.Peer.getMounts()), func(m mount) bool { return !m.isLocal }) {
+		return nil
+	}
+	own, isFound := statFile(d, name)
+	for ; isFound && own.Nlink <= 1 && hasSuffix; _, suffix, hasSuffix = strings.Cut(suffix, "/") {
+		other, isOtherFound := statFile(d.Peer, suffix)
+		// A copy has its time in whole milliseconds. A mount may report no change time, and a coarse one proves nothing.
+		isPrecise := own.Mtim.Nano()%int64(time.Millisecond) != 0
+		isSameChange := own.Ctim == other.Ctim && (isPrecise || own.Ctim != own.Mtim) || isPrecise && (lacksChangeTime(d, &own) || lacksChangeTime(d.Peer, &other))
+		if isOtherFound && own.Size == other.Size && own.Mtim == other.Mtim && isSameChange {
+			return fmt.Errorf("nothing is deleted, because the source and the destination appear to overlap: %s has the size and the times of %s",
+				filepath.Join(d.path, name), filepath.Join(d.Peer.path, suffix))
+		}
+	}
+	return nil
 }

@@ -27,6 +27,10 @@ const (
 
 func hasType(stat *unix.Stat_t, fileType int) bool { return int(stat.Mode)&unix.S_IFMT == fileType }
 
+func getDevice(stat *unix.Stat_t) uint64 {
+	return uint64(stat.Dev) //nolint:unconvert // Its type depends on the platform.
+}
+
 func getPermissions(stat *unix.Stat_t) fs.FileMode { return fs.FileMode(stat.Mode).Perm() }
 
 func getModifiedMillis(stat *unix.Stat_t) int64 { return time.Unix(stat.Mtim.Unix()).UnixMilli() }
@@ -152,6 +156,10 @@ func (d *Directory) ReadStart(name string, buffer []byte) error {
 // settleFile reports whether every write that a read from now on may miss gives the file another ETag. A recent change
 // may be a write in progress, for which FlushWrites would wait, or which it cannot detect, as with direct I/O.
 func (d *Directory) settleFile(descriptor int, stat *unix.Stat_t) bool {
+	// Without a change time, an overwrite that restores the modification time leaves no trace.
+	if stat.Ctim == stat.Mtim && d.changeTimeDevice.Load() != getDevice(stat) && d.system.MayLackChangeTimes(descriptor) {
+		return false
+	}
 	writeDuration := time.Duration(min(stat.Size, maxWriteBytes)) * time.Second / minWriteBytesPerSecond
 	return time.Since(time.Unix(stat.Ctim.Unix())) > clockTolerance+writeDuration && d.system.FlushWrites(descriptor)
 }

@@ -38,7 +38,7 @@ func (d *Directory) Prepare(own *os.Root) error {
 	if err := cmp.Or(own.RemoveAll(stagingName), own.Mkdir(stagingName, privateMode)); err != nil {
 		return err
 	}
-	d.syncsEachFile = !d.system.IsLocal(d.top)
+	d.syncsEachFile, d.keepsMarkers = !d.system.IsLocal(d.top), d.accessSupportAttribute(true)
 	for index := range stageCount {
 		stage, err := d.makePath(OwnName + "/" + stagingName + "/" + strconv.Itoa(index) + "/")
 		if err != nil {

@@ -28,6 +28,8 @@ type System interface {
 	SetAttribute(descriptor int, name string, isSet bool) error
 	// IsLocal reports whether the file system of descriptor is known to stamp every change of a directory with this machine's clock.
 	IsLocal(descriptor int) bool
+	// MayLackChangeTimes reports whether the file system of descriptor may give the modification time as the change time.
+	MayLackChangeTimes(descriptor int) bool
 	// SyncAll makes the whole file system of descriptor durable.
 	// It may do nothing unless IsLocal: the kernel does not pass it to a FUSE daemon.
 	SyncAll(descriptor int) error

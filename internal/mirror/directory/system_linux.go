@@ -59,3 +59,7 @@ func (kernel) SetAttribute(descriptor int, name string, isSet bool) error {
 		return unix.Fremovexattr(descriptor, name)
 	})
 }
+
+func (kernel) MayLackChangeTimes(descriptor int) bool {
+	return slices.Contains([]uint32{unix.FUSE_SUPER_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC}, getFileSystemType(descriptor))
+}

@@ -15,3 +15,5 @@ func (k kernel) FlushWrites(descriptor int) bool {
 func (kernel) GetAttribute(int, string) (bool, error) { return false, unix.ENOTSUP }
 
 func (kernel) SetAttribute(int, string, bool) error { return unix.ENOTSUP }
+
+func (kernel) MayLackChangeTimes(int) bool { return false }

@@ -47,6 +47,8 @@ type walk struct {
 	ordered, unstatted chan *statBatch
 	// localDevices caches IsLocal for the goroutine that reads directories.
 	localDevices map[uint64]bool
+	// reportsPlainDirectories is set if a directory that is no marker can become one.
+	reportsPlainDirectories bool
 }
 
 // listing is exact if no directory changed between its start and the end of that directory's walk. It then has the names at its start.
@@ -91,7 +93,7 @@ func (l *listing) VisitEntries(ctx context.Context, visit func(*inventory.Entry)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w := walk{l, make(chan *statBatch, statWindow), make(chan *statBatch, statWindow), map[uint64]bool{}}
+	w := walk{l, make(chan *statBatch, statWindow), make(chan *statBatch, statWindow), map[uint64]bool{}, l.keepsMarkers || !l.isWritable() && l.accessSupportAttribute(false)}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range max(minStatWorkers, runtime.GOMAXPROCS(0)) {
@@ -156,6 +158,8 @@ func (w *walk) walkDirectory(ctx context.Context, parent int, base, name string)
 		etag := w.getDirectoryETag(int(file.Fd()))
 		if etag == storage.ETagOfMarker {
 			size = 0
+		} else if !w.reportsPlainDirectories {
+			etag = ""
 		}
 		w.emitEntry(name, size, etag)
 	}
@@ -208,6 +212,9 @@ func (w *walk) statEntries(batch *statBatch) {
 			entry.Size, text = storage.SizeOfUnreadable, append(text, w.wrapError("stat", batch.parentName+base, err).Error()...)
 		case hasType(&stat, unix.S_IFREG):
 			entry.Size, entry.ModifiedMillis, text = stat.Size, getModifiedMillis(&stat), appendETag(text, &stat)
+			if device := getDevice(&stat); stat.Ctim != stat.Mtim && w.changeTimeDevice.Load() != device {
+				w.changeTimeDevice.Store(device)
+			}
 		case hasType(&stat, unix.S_IFLNK):
 			// A final slash follows the link. A target that cannot be examined may be a directory.
 			if err := w.system.Stat(batch.parent, base+"/", &stat); !isMissing(err) {
