@@ -70,7 +70,7 @@ func (b *requestBody) attach(upstream, original *http.Request) {
 	if !b.isBuffered {
 		upstream.Body, upstream.TransferEncoding = b.newAttemptReader(), original.TransferEncoding
 		// A node then refuses a wrong signature at once, before any progress of the body has protected the connection.
-		if s3api.IsEvictable(original.Context()) {
+		if s3api.IsEvictable(original.Context()) && original.Header["Expect"] == nil { // The client may have signed its spelling.
 			upstream.Header["Expect"] = []string{"100-continue"}
 		}
 		return

@@ -196,6 +196,9 @@ func (acceptingNode) RoundTrip(request *http.Request) (*http.Response, error) {
 			return response, nil
 		}
 	}
+	if request.URL.Path == "/bucket/signed-expect" && request.Header.Get("Expect") != "100-Continue" {
+		response.StatusCode, response.Header = http.StatusForbidden, http.Header{}
+	}
 	if request.Method == http.MethodGet {
 		response.ContentLength, response.Body = 1<<20, io.NopCloser(strings.NewReader(strings.Repeat("x", 1<<20)))
 	}
@@ -249,6 +252,16 @@ func TestForwardedTransfersOfUnknownKeysSurviveAtTheLimit(t *testing.T) {
 		}
 		if waitingCount := len(server.backlog); waitingCount != 0 {
 			t.Errorf("%d connections have not been accepted", waitingCount)
+		}
+	})
+}
+
+func TestForwarderKeepsTheSpellingOfExpect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bodySize = 100 << 10
+		connection := startForwarder(t, 1).sendText(formatHeader("PUT /bucket/signed-expect", bodySize, "Expect: 100-Continue\r\n") + strings.Repeat("x", bodySize))
+		if interim, final := readStatus(connection, time.Second), readStatus(connection, time.Second); interim != http.StatusContinue || final != http.StatusOK {
+			t.Errorf("expected the statuses 100 and 200, actual %d and %d", interim, final)
 		}
 	})
 }

@@ -10,4 +10,6 @@
 
 **Test.** `TestRefusedUploadGainsNothingFromItsProgress`, `TestIdleConnectionIsEvictedBeforeASlowUploadOfAnUnknownKey` and `TestStalledScrapesDoNotBlockTheMetrics` fail without it. The three scripts held in 3 of 3 runs; the GET waited 3.4 to 3.9 s.
 
+A second tester found that the added header replaced a client's own `Expect: 100-Continue`, whose signature then failed (rechecks-4). It is now added only if absent, which `TestForwarderKeepsTheSpellingOfExpect` shows.
+
 **Cost.** One more round trip for an upload above 64 KiB whose key the proxy lacks. A load balancer behind the proxy that sends its own 100 Continue hides the early refusal.
