@@ -24,11 +24,14 @@ func (s *Service) SettleSet(ctx context.Context, set layout.SetIndex) error {
 	ctx, cancel := context.WithTimeout(ctx, diskapi.SettleTimeout)
 	defer cancel()
 	for start, attempt := time.Now(), int(set); ; attempt++ {
-		method := diskapi.SettleSet
-		if time.Since(start) >= earlyRetirementDelay {
+		method, mayRetire := diskapi.SettleSet, time.Since(start) >= earlyRetirementDelay
+		if mayRetire {
 			method = diskapi.SettleSetOrRetire
 		}
 		err := s.newSetClient(set).requestSettlement(ctx, method, attempt)
+		if err != nil && ctx.Err() == nil {
+			err = s.decideFailedWrites(ctx, set, mayRetire) // Only this node may reach every disk.
+		}
 		switch {
 		case err == nil:
 			return nil

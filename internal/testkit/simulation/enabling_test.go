@@ -120,15 +120,20 @@ func TestUnfinishedSettlementBlocksNoRequestAndIsRepeated(t *testing.T) {
 	})
 }
 
+// In the second case, only the gateway reaches every disk.
 func TestEnablingSucceedsOnANodeThatMissesADisk(t *testing.T) {
 	t.Parallel()
-	runExpiryScript(t, topology3Plus1, false, func(s *expiryScript) {
-		s.putVersion(scriptKey)
-		s.network.Partition([]layout.NodeIndex{4}, []layout.NodeIndex{3})
-		s.requireNoError(s.getProcess(4).Objects.EnableVersioning(s.ctx, expiryBucket))
-		if s.isRetired(3, 0) {
-			t.Error("expected no retirement")
-		}
-		s.network.Heal()
-	})
+	for _, cutLinks := range [][][2]layout.NodeIndex{{{4, 3}}, {{0, 1}, {2, 3}}} {
+		runExpiryScript(t, topology3Plus1, false, func(s *expiryScript) {
+			s.putVersion(scriptKey)
+			for _, link := range cutLinks {
+				s.network.Partition(link[:1], link[1:])
+			}
+			s.requireNoError(s.getProcess(4).Objects.EnableVersioning(s.ctx, expiryBucket))
+			if s.isRetired(3, 0) {
+				t.Error("expected no retirement")
+			}
+			s.network.Heal()
+		})
+	}
 }

@@ -69,4 +69,6 @@ The reply to an inspection has a new field, which needs RPC protocol 7. The stor
 
 - A marker or a tombstone that 0.4.0 has left on a minority has no announcement, until the first purge after the upgrade.
 - A client's removal of an object that was not acknowledged can still take effect later, as any failed write can.
+- Each removal of a marker queues behind the key's writers (announcements-2, open). An independent model's test removed 1,000 old markers of one key in a batch, beside 24 writers of it: 790 got `SlowDown` after 45 s, where 0.4.0 took 9.7 s. A repeat goes on with the rest.
+  Such a removal needs the lock only because writers wait for its announcement. They could ignore that of a marker below their source, and disks would then have to accept it below the head's promise. That was not tried.
 - An expiry that is excluded restarts the age of its version.

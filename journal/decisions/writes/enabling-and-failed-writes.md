@@ -32,7 +32,7 @@ It settled behind the fence, before the decision, so that no bucket was ever ver
 Three changes were needed.
 
 1. **Settle after the decision.** The objection had been that every repeated PutBucketVersioning must then settle, and might retire disks. But a purge settles a set too, and its floor shows that. This alone ended the blocking, and still gave 503 with the slow disk.
-2. **Let a node of the set do it.** The first try called them in turn, and waited 25 s for a silent one. It now chooses among those that have just answered.
+2. **Let a node of the set do it.** The first try called them in turn, and waited 25 s for a silent one. It now chooses among those that have just answered. After a failure the gateway tries itself, because with two cut links it can be the only node that reaches every disk (announcements-3).
 3. **Do not wait until the slow disk has everything.** It needs only the fence, and the others need what it alone has. Choosing those changes by the logs was not enough: 307 of 461 seemed to be on a minority, because the slow disk logs a change after the others' cursors have passed it. A lookup on a quorum now excludes them, and the last check writes nothing.
    On a busy machine, 3 of 14 runs still got 503: each write of that disk took 2 to 15 s, and the repair of a few writes in flight waited for a second one. The repair now involves only their holders and the fastest quorum. The one write of the fence remains, so a disk that needs over 25 s for it still causes a 503.
 
@@ -41,7 +41,7 @@ Three changes were needed.
 An empty bucket, the usual case, costs one scan of each set. With a disk absent, any other takes 8 s longer. The retired disk compares all records when it returns, keeps its payloads, and counts as lost until it has caught up.
 So a key with `--manage-versions` can cause a retirement, though only under the conditions of `disk retire`. There are two new calls, in RPC protocol 7.
 
-The enabling gets 503 after 25 s if a disk answers but does not vote, or if fewer than `Q` are healthy beside an absent one.
+The enabling gets 503 after 25 s if no node reaches all disks of a set, if a disk answers but does not vote, or if fewer than `Q` are healthy beside an absent one.
 
 ## What remains
 
