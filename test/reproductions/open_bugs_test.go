@@ -4,6 +4,7 @@ package reproductions
 
 // openBugIDs have scripts that are expected to show their bug.
 var openBugIDs = []string{
+	"announcements-2",
 	"clients-5", "clients-7", "interfaces-2",
 	"sectors-3", "relays-4", "rejoins-1", "rewrites-4", "stress-6", "stress-7", "suspects-12",
 	"delays-3", "delays-4", "delays-4b", "commits-2c",
