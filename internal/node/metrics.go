@@ -28,9 +28,7 @@ var (
 		{describeDiskMetric("voting", "1 if the disk counts toward a quorum."),
 			func(disk *admin.DiskStatus) float64 { return convertBool(disk.State.IsVoting()) }},
 		{describeDiskMetric("reaches_quorum", "1 if the disk votes, and its node reaches a quorum of its set."),
-			func(disk *admin.DiskStatus) float64 {
-				return convertBool(disk.State.IsVoting() && disk.State != admin.DiskNoQuorum)
-			}},
+			func(disk *admin.DiskStatus) float64 { return convertBool(disk.State.IsVoting() && !disk.IsCutOff) }},
 		{describeDiskMetric("total_bytes", "Size of the disk's file system."),
 			func(disk *admin.DiskStatus) float64 { return float64(disk.TotalBytes) }},
 		{describeDiskMetric("free_bytes", "Free space of the disk's file system."),

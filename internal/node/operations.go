@@ -68,7 +68,7 @@ func describeDisk(directory *disk.Status, healing *heal.DiskStatus) admin.DiskSt
 		MissingBytes: healing.MissingBytes, RebuildSecondsLeft: healing.RebuildTimeLeft.Seconds(),
 		PurgeOverdueSeconds: healing.PurgeDelay.Seconds(), ScrubOverdueSeconds: healing.ScrubDelay.Seconds(),
 		UnrecoverableObjects: healing.UnrecoverableCount, UnrecoverableKeys: healing.UnrecoverableKeys, UndecidedObjects: healing.UndecidedCount,
-		AwaitsHandoff: healing.AwaitsHandoff, RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub, IsBlank: healing.Phase == heal.PhaseCatchingUp && !healing.WasComplete,
+		AwaitsHandoff: healing.AwaitsHandoff, IsCutOff: healing.IsCutOff, RetiredPeers: healing.RetiredPeers, Scrub: healing.Scrub, IsBlank: healing.Phase == heal.PhaseCatchingUp && !healing.WasComplete,
 	}
 	if directory.Slowdown > 1 {
 		status.InjectedSlowdown = directory.Slowdown

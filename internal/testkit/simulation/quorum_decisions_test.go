@@ -12,6 +12,7 @@ import (
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/rpc/rpctest"
+	"shardwalk/internal/config"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/store/heal"
 	"shardwalk/internal/store/object"
@@ -251,5 +252,27 @@ func TestIntactDisksAreNotHealingBeyondParity(t *testing.T) {
 		}
 		s.startAll()
 		s.waitUntilReady(s.machines...)
+	})
+}
+
+func TestDiskThatIsBeingRebuiltReportsThatItIsCutOff(t *testing.T) {
+	t.Parallel()
+	scenario := newQuietScenario(topology3Plus1)
+	scenario.settings.Maintenance.RebuildBytesPerSecond = 8 * config.KiB
+	runScript(t, scenario, func(s *script) {
+		for index := range 8 {
+			s.strict.putContent(s.keys[index%len(s.keys)], newShardFileContent())
+		}
+		s.crash(s.machines[0])
+		s.emptyDisks(s.machines[0])
+		s.start(s.machines[0])
+		s.waitUntil("the disk votes", func() bool { return s.getHealer(0).GetStatus()[0].Phase == heal.PhaseHealing })
+		s.crash(s.machines[2])
+		s.crash(s.machines[3])
+		time.Sleep(10 * time.Second)
+		if status := s.getHealer(0).GetStatus()[0]; status.Phase != heal.PhaseHealing || !status.IsCutOff {
+			s.test.Errorf("expected a healing disk that is cut off, actual %+v", status)
+		}
+		s.startAll()
 	})
 }
