@@ -121,7 +121,10 @@ func (r *run) checkBlockersAreDeletable(ctx context.Context) error {
 
 // failBlockedCopies reports those that no delete has made room for.
 func (r *run) failBlockedCopies() error {
-	return r.blocked.drain(func(blocked *pendingCopy) { r.fail(blocked.Name, blocked.Err) })
+	return r.blocked.drain(func(blocked *pendingCopy) {
+		r.replacements.uncopied.add(blocked.object, r.source)
+		r.fail(blocked.Name, blocked.Err)
+	})
 }
 
 // discardBlockedCopies precedes a listing, which plans them again.
@@ -141,6 +144,9 @@ func (r *run) replaceBlockers(ctx context.Context) error {
 	}
 	// The copies are published even if the run ends after some of the moves.
 	err = errors.Join(r.deleteSelected(ctx, r.blocked.isBlocker, displacement.Displace), r.publishBlockedCopies(ctx))
+	if err == nil {
+		err = r.applyPostponed(ctx)
+	}
 	if err = cmp.Or(err, context.Cause(ctx)); err == nil && r.summary.FailedCount == 0 {
 		return displacement.DeleteFiles()
 	}

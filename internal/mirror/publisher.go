@@ -91,6 +91,9 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 					}
 				}
 			case isBlocked && p.options.Deletes && p.blocked.hasRoom():
+				if p.replacements.blocked != nil {
+					p.replacements.blocked.add(pending.object, p.source)
+				}
 				if err := p.blocked.add(pending, blocker); err != nil {
 					return err
 				}

@@ -36,12 +36,16 @@ type replacementGuard struct {
 	growingFiles               growingFiles
 	// inexactSince is the start of the listing, or zero if that is exact.
 	inexactSince time.Time
+	// blocked has the objects of the blocked copies and of postponed. It is nil once those copies have ended.
+	blocked *contentSet
 	// isFinal means that no listing follows.
 	isFinal bool
 
 	// The run's mutex guards the fields below. waiting has the tasks of the next round.
 	waiting      sorted.Table
 	waitingCount int64
+	// postponed has the replacements that wait for the blocked copies.
+	postponed sorted.Table
 	// needsListing means that a waiting task matches uncopied.
 	needsListing bool
 }
@@ -143,6 +147,21 @@ func (r *run) finishReplacements(ctx context.Context) error {
 	return r.applyInRounds(ctx, waiting.Iterate)
 }
 
+// applyPostponed follows the publication or the failure of the blocked copies.
+func (r *run) applyPostponed(ctx context.Context) error {
+	guard, postponed := r.replacements, r.replacements.postponed
+	defer postponed.Close()
+	guard.blocked, guard.postponed, guard.isFinal = nil, sorted.Table{}, true
+	if _, _, hasTask := postponed.Iterate().Next(); !hasTask {
+		return nil
+	}
+	return r.applyInRounds(ctx, postponed.Iterate)
+}
+
+func (t task) encodeReplacement() []byte {
+	return appendTask(nil, t.action, toEntry(t.object), toEntry(t.other), toEntry(t.otherContent))
+}
+
 // admitReplacement reports whether next may be copied now. Otherwise the task fails, or waits for a later round.
 func (r *run) admitReplacement(ctx context.Context, next task) (bool, error) {
 	guard, old := r.replacements, next.other
@@ -177,13 +196,18 @@ func (r *run) admitReplacement(ctx context.Context, next task) (bool, error) {
 	if needsListing || r.listingCount == 1 {
 		r.owedNames.add(nameHash)
 	}
-	if !needsListing && !isPending {
+	if !needsListing && !isPending && guard.blocked != nil && guard.blocked.matchContent(old.Size, findDigest) > matchUnproven {
+		guard.blocked.add(next.object, r.source)
+		r.update(func() error { return guard.postponed.Put([]byte(old.Name), next.encodeReplacement()) })
+		r.options.Progress.FinishedCount.Add(-1)
+		return false, nil
+	} else if !needsListing && !isPending {
 		return true, nil
 	}
 	r.update(func() error {
 		guard.waitingCount++
 		guard.needsListing = guard.needsListing || needsListing
-		return guard.waiting.Put([]byte(next.object.Name), appendTask(nil, next.action, toEntry(next.object), toEntry(old), toEntry(next.otherContent)))
+		return guard.waiting.Put([]byte(next.object.Name), next.encodeReplacement())
 	})
 	r.options.Progress.FinishedCount.Add(-1) // The task is counted again.
 	return false, nil

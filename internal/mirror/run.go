@@ -83,6 +83,7 @@ func (r *run) execute(ctx context.Context) error {
 		r.blocked.reset()
 		r.unconfirmed.Close()
 		r.replacements.waiting.Close()
+		r.replacements.postponed.Close()
 		r.differences.Close()
 	}()
 	err := r.copyAndDelete(ctx)
@@ -113,7 +114,7 @@ func (r *run) copyAndDelete(ctx context.Context) error {
 		err = r.deleteExtras(ctx, last)
 	}
 	if ctx.Err() == nil {
-		err = errors.Join(err, r.failBlockedCopies())
+		err = errors.Join(err, r.failBlockedCopies(), r.applyPostponed(ctx))
 	}
 	return err
 }
@@ -156,7 +157,8 @@ func (r *run) listAndCopy(ctx context.Context) (*plan, error) {
 	}
 	r.options.Progress.PlannedCount.Add(-r.replacements.waitingCount) // They are planned again.
 	r.replacements.waiting.Close()
-	r.replacements, r.hasSkippedChangingObject = new(replacementGuard), false
+	r.replacements.postponed.Close()
+	r.replacements, r.hasSkippedChangingObject = &replacementGuard{blocked: new(contentSet)}, false
 	current, startTime := new(plan), time.Now()
 	defer current.tasks.Close()
 	defer current.changeTasks.Close()

@@ -53,6 +53,7 @@
 | [rechecks-1](rechecks-1.md) | `sync --delete` deleted its own source through a union or a caching mount |
 | [rechecks-2](rechecks-2.md) | an overwrite was missed on a file system without change times |
 | [rechecks-3](rechecks-3.md) | a directory marker failed every backup to a mount that refuses attributes |
+| [rechecks-5](rechecks-5.md) | a replacement did not wait for a blocked copy of its content |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
 | [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |

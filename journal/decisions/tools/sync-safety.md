@@ -58,8 +58,7 @@ A record that has the file's inode would decide most of these exactly. It has on
 These can still be absent from the destination until the next run:
 
 - a rotated file that was changed at its start, or that has grown from below 64 KiB, if its own copy is skipped or fails;
-- an object in a cycle of replacements, which has no order;
-- content whose copy waits for a name that then cannot be freed.
+- an object in a cycle of replacements, which has no order.
 
 ## Cost
 
