@@ -3,12 +3,16 @@ package s3api
 import (
 	"context"
 	"net/http"
+	"slices"
 )
 
 // This file has what a proxy learns of the sender of a request that it forwards. It has the secrets of only some keys.
 
 // otherKeysOwner owns the connections of all access keys whose secrets a proxy lacks.
 const otherKeysOwner = "other keys"
+
+// objectStateStatuses are the errors that describe a bucket or an object.
+var objectStateStatuses = []int{http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable}
 
 // IdentifyClient records the owner of httpRequest, if the parser's verifier accepts its signature. That signature stays valid.
 func (p *ListingParser) IdentifyClient(httpRequest *http.Request) {
@@ -42,9 +46,11 @@ func IsEvictable(ctx context.Context) bool {
 	return hasOwner && connection.GetRequestOwner() == ""
 }
 
-// RecordNodeResponse counts httpRequest as authentic if response is the success of an S3 operation. Only a preflight needs no signature for that.
+// RecordNodeResponse counts httpRequest as authentic if response has a status of an S3 operation that follows the check of its
+// signature. Only a preflight needs none.
 func RecordNodeResponse(httpRequest *http.Request, response *http.Response) {
-	isAuthentic := response.StatusCode < http.StatusBadRequest && response.Header["X-Amz-Request-Id"] != nil && httpRequest.Method != http.MethodOptions
+	isServed := response.StatusCode < http.StatusBadRequest || slices.Contains(objectStateStatuses, response.StatusCode)
+	isAuthentic := isServed && response.Header["X-Amz-Request-Id"] != nil && httpRequest.Method != http.MethodOptions
 	if isAuthentic && GetRequestOwner(httpRequest.Context()) == "" {
 		setConnectionOwner(httpRequest.Context(), otherKeysOwner)
 	}

@@ -196,6 +196,9 @@ func (acceptingNode) RoundTrip(request *http.Request) (*http.Response, error) {
 			return response, nil
 		}
 	}
+	if request.URL.Path == "/bucket/absent" {
+		response.StatusCode = http.StatusNotFound
+	}
 	if request.URL.Path == "/bucket/signed-expect" && request.Header.Get("Expect") != "100-Continue" {
 		response.StatusCode, response.Header = http.StatusForbidden, http.Header{}
 	}
@@ -277,15 +280,17 @@ func TestRefusedUploadGainsNothingFromItsProgress(t *testing.T) {
 }
 
 func TestIdleConnectionIsEvictedBeforeASlowUploadOfAnUnknownKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		server, text := startForwarder(t, 3), formatHeader("PUT /bucket/key", 0, "")
-		readStatus(server.sendText(text), time.Second)
-		readStatus(server.sendText(text), time.Second)
-		upload := server.sendText(formatHeader("PUT /bucket/key", 10, ""))
-		go sendSlowly(upload, "x", 10, minEvictionAge)
-		time.Sleep(5 * minEvictionAge / 2)
-		if newStatus, uploadStatus := readStatus(server.sendText(text), time.Second), readStatus(upload, time.Minute); newStatus != http.StatusOK || uploadStatus != http.StatusOK {
-			t.Errorf("a new client got status %d, and the upload %d", newStatus, uploadStatus)
-		}
-	})
+	for _, idleRequestLine := range []string{"PUT /bucket/key", "HEAD /bucket/absent"} {
+		synctest.Test(t, func(t *testing.T) {
+			server, text := startForwarder(t, 3), formatHeader("PUT /bucket/key", 0, "")
+			readStatus(server.sendText(formatHeader(idleRequestLine, 0, "")), time.Second)
+			readStatus(server.sendText(formatHeader(idleRequestLine, 0, "")), time.Second)
+			upload := server.sendText(formatHeader("PUT /bucket/key", 10, ""))
+			go sendSlowly(upload, "x", 10, minEvictionAge)
+			time.Sleep(5 * minEvictionAge / 2)
+			if newStatus, uploadStatus := readStatus(server.sendText(text), time.Second), readStatus(upload, time.Minute); newStatus != http.StatusOK || uploadStatus != http.StatusOK {
+				t.Errorf("a new client got status %d, and the upload %d", newStatus, uploadStatus)
+			}
+		})
+	}
 }

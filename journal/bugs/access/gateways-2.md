@@ -12,4 +12,6 @@
 
 A second tester found that the added header replaced a client's own `Expect: 100-Continue`, whose signature then failed (rechecks-4). It is now added only if absent, which `TestForwarderKeepsTheSpellingOfExpect` shows.
 
+It also found that connections which had only got 404 counted as unauthenticated, so an upload was closed before them (rechecks-7). The statuses that follow a signature check now count too.
+
 **Cost.** One more round trip for an upload above 64 KiB whose key the proxy lacks. A load balancer behind the proxy that sends its own 100 Continue hides the early refusal.
