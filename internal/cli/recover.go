@@ -73,7 +73,7 @@ of service until its directories are emptied.`,
 			err = cmp.Or(err, keyListFile.Sync())
 		}
 		if report.MarkerError != "" {
-			err = errors.Join(err, fmt.Errorf("the lost objects are deleted, but a key may still lack its delete marker; run the command again once every set serves: %s", report.MarkerError))
+			err = errors.Join(err, fmt.Errorf("the lost objects are deleted, but a key may still lack its delete marker, or the promotion of its intact copy; run the command again once every set serves: %s", report.MarkerError))
 		}
 		return report, func(output io.Writer) error { return printRecoveryReport(output, report, deletesLost) }, err
 	})
@@ -143,6 +143,8 @@ func printRecoveryReport(output io.Writer, report *admin.RecoveryReport, deletes
 	switch {
 	case !report.IsApplied:
 		fmt.Fprintln(buffered, "Nothing was changed. Add --confirm to accept this loss.")
+	case report.MarkerError != "":
+		fmt.Fprintln(buffered, "The set is in service, but --delete-lost is unfinished.")
 	case deletesLost || len(report.Lost) == 0:
 		fmt.Fprintln(buffered, "The set is in service, and lists no lost object.")
 	default:

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/record"
-	"shardwalk/internal/store/object"
 )
 
 // A promotion or a failed write leaves a version both as its key's head and as a hidden entry, and the two may have other
@@ -46,16 +45,12 @@ func (r *pageReader) separateHiddenEntries(ctx context.Context, report *Recovery
 }
 
 // addMissingMarkers follows the deletion of the lost records. It adds a delete marker to each key whose newest entry is a version although
-// it has no head, because lifecycle rules and undelete would pass over it. A deleted head with an intact copy is promoted again.
+// it has no head, because lifecycle rules and undelete would pass over it.
 // It scans the set, so that it also finishes an interrupted recovery, or one of release 0.4.0.
 func (s *Service) addMissingMarkers(ctx context.Context, client setClient, report *RecoveryReport) error {
 	statuses, err := client.inspectDisks(ctx, client.layout.AllDisks(), client.layout.SetSize(), nil)
 	if err != nil {
 		return err
-	}
-	hasIntactCopy := map[record.Key]bool{}
-	for _, lost := range report.Lost {
-		hasIntactCopy[lost.change.Key] = lost.HasIntactCopy
 	}
 	reader := client.newPinnedReader(statuses, statuses.disks)
 	var previousHead record.Key
@@ -84,19 +79,30 @@ func (s *Service) addMissingMarkers(ctx context.Context, client setClient, repor
 		writes.SetLimit(recoveryConcurrency)
 		for head := range unmarked {
 			writes.Go(func() error {
-				return s.addMarker(ctx, report.BucketNames[head.Bucket()], head.Name(), hasIntactCopy[head])
+				_, err := s.options.Payloads.AddMissingMarker(ctx, report.BucketNames[head.Bucket()], head.Name())
+				return wrapKeyError(report.BucketNames[head.Bucket()], head.Name(), err)
 			})
 		}
 		return writes.Wait()
 	})
 }
 
-// addMarker removes its marker again if promotes is set, which makes the newest version current unless a client has written the key since.
-func (s *Service) addMarker(ctx context.Context, bucketName, key string, promotes bool) error {
-	marker, err := s.options.Payloads.AddMissingMarker(ctx, bucketName, key)
-	if err == nil && promotes && marker.IsMarker {
-		err = s.options.Payloads.RemoveVersion(ctx, bucketName, key, marker, object.Removal{})
+// replaceLostHeads promotes the intact copy of each lost head that has one. A head whose promotion fails stays, so that a repetition finds it.
+func (s *Service) replaceLostHeads(ctx context.Context, report *RecoveryReport) error {
+	var writes errgroup.Group
+	writes.SetLimit(recoveryConcurrency)
+	for _, lost := range report.Lost {
+		if lost.HasIntactCopy && !lost.HasReadErrors {
+			writes.Go(func() error {
+				bucketName := report.BucketNames[lost.BucketID]
+				return wrapKeyError(bucketName, lost.Name, s.options.Payloads.ReplaceLostHead(ctx, bucketName, lost.Name, lost.change.Record.Version))
+			})
+		}
 	}
+	return writes.Wait()
+}
+
+func wrapKeyError(bucketName, key string, err error) error {
 	if err != nil {
 		return fmt.Errorf("bucket %s, key %q: %w", bucketName, key, err)
 	}

@@ -289,10 +289,10 @@ func (r *versionRemoval) replaceHead(ctx context.Context, isLive bool, expected 
 	}
 	var counter uint64
 	target.BeforeCommit = func(ctx context.Context, succession *quorum.Succession) error {
-		// Lifecycle rules count the age of a promoted version from the time in its write id (I28).
-		if setClockMillis := succession.GetSetClockMillis(); setClockMillis != 0 && target.MinWriteMillis == 0 && expected.isObject() {
-			r.head.MinWriteMillis = setClockMillis
-			return errStepOutdated
+		if expected.isObject() {
+			if err := r.checkPromotionTime(target, succession); err != nil {
+				return err
+			}
 		}
 		counter = succession.Counter
 		return r.deleteEntryUnderPromise(ctx, succession, expected)
@@ -306,6 +306,16 @@ func (r *versionRemoval) replaceHead(ctx context.Context, isLive bool, expected 
 		return errStepOutdated
 	}
 	return err
+}
+
+// checkPromotionTime returns errStepOutdated, and sets MinWriteMillis for the next step, if target lacks the time of the set's clock.
+// Lifecycle rules count the age of a promoted version from the time in its write id (I28).
+func (r *versionRemoval) checkPromotionTime(target quorum.Target, succession *quorum.Succession) error {
+	if setClockMillis := succession.GetSetClockMillis(); setClockMillis != 0 && target.MinWriteMillis == 0 {
+		r.head.MinWriteMillis = setClockMillis
+		return errStepOutdated
+	}
+	return nil
 }
 
 // deleteEntryUnderPromise fails with errStepOutdated unless the head that the removal has prepared is still the right one.

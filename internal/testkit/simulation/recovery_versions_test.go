@@ -104,3 +104,22 @@ func TestDeletionOfALostObjectAddsAMarker(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedRecoveryPromotesTheIntactEntryOfALostHead(t *testing.T) {
+	t.Parallel()
+	runScript(t, newLinkScenario(), func(script *script) {
+		s := newLinkScript(script, true)
+		s.content = s.newContentOfSize(object.MaxInlineSize / 2)
+		id, head, _ := s.promoteVersion()
+		s.corruptInlineShard(head, s.getStorageMachines()...)
+		s.setRules(matchAll(rpctest.Drop, diskapi.Prepare.ID))
+		if report := s.recoverSet(0, heal.RecoverOptions{DeleteLost: true}); report.MarkerError == "" {
+			t.Fatalf("expected a failed promotion, actual %+v", report)
+		}
+		s.setRules()
+		if report := s.recoverSet(0, heal.RecoverOptions{DeleteLost: true}); report.MarkerError != "" {
+			t.Fatalf("expected no error, actual %+v", report)
+		}
+		s.requireCurrentVersion(id)
+	})
+}
