@@ -65,7 +65,7 @@ It refuses copies from different stops, and a set that lacks more disks than its
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the state of the copies, and return the cluster to service")
 	command.Flags().BoolVar(&options.KeepAccessKeys, "keep-access-keys", false, "do not disable the access keys; only if none was revoked or rotated since the copy, as after a move")
 	command.Flags().BoolVar(&options.AssumeCopies, "assume-copies", false, "restore although the disks do not look copied, as after a block snapshot or the clone of a virtual machine")
-	command.Flags().BoolVar(&options.AssumeOneStop, "assume-one-stop", false, "accept sets that last ran at different times; only if no node started between the first copy and the last")
+	command.Flags().BoolVar(&options.AssumeOneStop, "assume-one-stop", false, "accept sets that last ran at different times; only if no node started between the first copy and the last, or if moved disks have not run since their copy")
 	for _, name := range []string{"cluster", "dev-dir", "endpoints", "profile"} {
 		command.MarkFlagsMutuallyExclusive("data-dir", name)
 	}

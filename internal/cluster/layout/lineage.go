@@ -29,6 +29,12 @@ type ClusterRestart struct {
 	Version uint64 `json:"version"`
 }
 
+// GroupRestart says that the ClusterRestart with Number was a start of only the group of Node.
+type GroupRestart struct {
+	Number uint64    `json:"number"`
+	Node   NodeIndex `json:"node"`
+}
+
 // These bound the size of a Lineage.
 const maxClusterRestartCount, maxEarlierClusterRestartCount = 64, 2000
 
@@ -70,6 +76,13 @@ func (l *Lineage) AddClusterRestart(id uint64) {
 	kept := l.ClusterRestarts[max(len(l.ClusterRestarts)+1-maxClusterRestartCount, 0):]
 	l.ClusterRestarts = append(slices.Clip(kept), ClusterRestart{l.GetClusterRestart().Number + 1, id, l.Version})
 	l.IsTentative = false
+}
+
+// AddGroupRestart is AddClusterRestart for a start of only the group of node.
+func (t *Table) AddGroupRestart(id uint64, node NodeIndex) {
+	t.AddClusterRestart(id)
+	kept := t.GroupRestarts[max(len(t.GroupRestarts)+1-maxClusterRestartCount, 0):]
+	t.GroupRestarts = append(slices.Clip(kept), GroupRestart{t.GetClusterRestart().Number, node})
 }
 
 // GetLineageID returns a value that changes with each branch and cluster restart, and so with each recovery and each restore from a backup.

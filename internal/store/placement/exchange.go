@@ -54,6 +54,8 @@ type tableOffer struct {
 	IsClusterRestartRecorded bool `json:"IsColdStartRecorded,omitempty"`
 	// IsGroupStartRecorded is the sender's groupStart.isRecorded.
 	IsGroupStartRecorded bool `json:",omitempty"`
+	// SavedRestart is the sender's groupStart.savedRestart.
+	SavedRestart *layout.ClusterRestart `json:",omitempty"`
 	// HasOfflineDrives is set if the sender has drives and can read none. They may have a later table.
 	HasOfflineDrives bool `json:",omitempty"`
 	// HasFaultedDrives is set if all of those drives keep a damaged index, whose table a recovery discards.
@@ -76,7 +78,7 @@ var exchangeMethod = rpc.Method[offerMessage, offerMessage]{ID: 130, Timeout: 2 
 // newOffer includes the node's table if peer, which may be nil, lacks it.
 func (s *Service) newOffer(peer *layout.Lineage) *offerMessage {
 	offer := tableOffer{Node: s.options.Node, Host: s.options.Host, IsClusterRestartRecorded: s.restart.hasLastRestart()} // The flag must not be newer than the table.
-	offer.IsGroupStartRecorded = s.groupStart.isRecorded.Load()
+	offer.IsGroupStartRecorded, offer.SavedRestart = s.groupStart.isRecorded.Load(), s.groupStart.savedRestart
 	table, encoded := s.getEncodedTable()
 	offer.Lineage, offer.RestoreNoticeLifetime = table.Lineage, s.restoreNotice.getLifetime()
 	placement := s.layout.GetPlacement()

@@ -3,10 +3,9 @@ package placement
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/store/heal"
@@ -18,8 +17,8 @@ import (
 
 // groupStart is what a node knows of the last time that its whole group was down.
 type groupStart struct {
-	// savedRestart is the last cluster restart of the table that the node has started with.
-	savedRestart layout.ClusterRestart
+	// savedRestart is the last cluster restart of the table that the node has started with, and nil without a table.
+	savedRestart *layout.ClusterRestart
 	// isRecorded is set once a cluster restart is known to follow that time.
 	isRecorded atomic.Bool
 }
@@ -34,7 +33,7 @@ func (s *Service) recordGroupRestart(ctx context.Context) {
 		placement := s.layout.GetPlacement()
 		own := placement.GetDisks(s.options.Node)
 		// recordClusterRestart covers the group of the set that decides the tables.
-		if len(own) == 0 || placement.GetClusterRestart() != s.groupStart.savedRestart || slices.Contains(placement.ListTableNodes(), s.options.Node) {
+		if len(own) == 0 || slices.Contains(placement.ListTableNodes(), s.options.Node) {
 			s.groupStart.isRecorded.Store(true)
 			return
 		}
@@ -46,39 +45,52 @@ func (s *Service) recordGroupRestart(ctx context.Context) {
 			continue
 		}
 		voting := statuses[votingIndex].Disk
+		savedRestarts, hasQuorum := s.inheritGroupStart(ctx, placement.GetSet(voting.Set))
+		if !hasQuorum || s.groupStart.isRecorded.Load() {
+			continue
+		}
+		// The node's own savedRestart may be older than the group's stop, but not those of a whole quorum.
+		if !slices.Contains(savedRestarts, s.layout.GetPlacement().GetClusterRestart()) {
+			s.groupStart.isRecorded.Store(true)
+			return
+		}
 		// A node leaves one turn to each node that ranks before it. An unnecessary cluster restart is harmless.
-		if s.inheritGroupStart(ctx, placement.GetSet(voting.Set)) {
-			if turnCount++; turnCount > int(voting.Index) && !s.groupStart.isRecorded.Load() {
-				s.proposeGroupRestart(ctx)
-			}
+		if turnCount++; turnCount > int(voting.Index) {
+			s.proposeGroupRestart(ctx, savedRestarts)
 		}
 	}
 }
 
-// inheritGroupStart sets groupStart.isRecorded if a node of set has. It reports whether the nodes of a quorum have answered.
-func (s *Service) inheritGroupStart(ctx context.Context, set *layout.Set) bool {
-	var answerCount atomic.Int64
-	var calls errgroup.Group
+// inheritGroupStart sets groupStart.isRecorded if a node of set has. It returns the savedRestart of each node that has
+// answered, and whether those nodes have a quorum.
+func (s *Service) inheritGroupStart(ctx context.Context, set *layout.Set) (savedRestarts []layout.ClusterRestart, hasQuorum bool) {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	answerCount := 0
 	for _, location := range set.Disks {
-		calls.Go(func() error {
+		calls.Go(func() {
 			offer, err := s.exchangeOffers(ctx, location.Node)
-			if err == nil {
-				answerCount.Add(1)
-				s.groupStart.isRecorded.CompareAndSwap(false, offer.IsGroupStartRecorded && offer.HasVotingDisk)
+			if err != nil {
+				return
 			}
-			return err
+			s.groupStart.isRecorded.CompareAndSwap(false, offer.IsGroupStartRecorded && offer.HasVotingDisk)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if answerCount++; offer.SavedRestart != nil {
+				savedRestarts = append(savedRestarts, *offer.SavedRestart)
+			}
 		})
 	}
-	_ = calls.Wait() // answerCount has the result.
-	return int(answerCount.Load()) >= s.layout.Quorum()
+	calls.Wait()
+	return savedRestarts, answerCount >= s.layout.Quorum()
 }
 
 // proposeGroupRestart leaves it to the next turn to notice the new table.
-func (s *Service) proposeGroupRestart(ctx context.Context) {
+func (s *Service) proposeGroupRestart(ctx context.Context, savedRestarts []layout.ClusterRestart) {
 	placement, err := s.FetchDecidedTable(ctx)
-	if err == nil && placement.GetClusterRestart() == s.groupStart.savedRestart && !placement.IsTentative {
+	if err == nil && slices.Contains(savedRestarts, placement.GetClusterRestart()) && !placement.IsTentative {
 		next := *placement.Table
-		next.AddClusterRestart(drawID())
+		next.AddGroupRestart(drawID(), s.options.Node)
 		_, err = s.ProposeTable(ctx, &next)
 	}
 	if err != nil && ctx.Err() == nil {

@@ -62,7 +62,7 @@ type RestoreOptions struct {
 	KeepAccessKeys bool
 	// AssumeCopies treats every set as restored, for copies that keep creation times.
 	AssumeCopies bool
-	// AssumeOneStop accepts a set that has missed the last start before the backup. It looks like one that was copied earlier.
+	// AssumeOneStop accepts a set that has missed the last start before the backup, or several starts during its move. It looks like one that was copied earlier.
 	AssumeOneStop bool
 	// GetName returns a node's name, for messages.
 	GetName func(layout.NodeIndex) string
@@ -175,7 +175,7 @@ func (r *Restorer) surveyNodes(ctx context.Context, options *RestoreOptions) (*r
 		})
 	}
 	_ = calls.Wait() // No call returns an error.
-	tableNode, err := selectTableNode(surveys, r.tables.layout.Parity(), options)
+	tableNode, err := selectTableNode(surveys, r.tables.layout.Parity(), r.tables.layout.Quorum(), options)
 	if err != nil {
 		return nil, err
 	}

@@ -67,7 +67,7 @@ func (o *RestoreOptions) joinNames(nodes []layout.NodeIndex) string {
 }
 
 // selectTableNode returns a node whose table all nodes with data have or may adopt. The table of any other node may be the original's.
-func selectTableNode(surveys []*nodeSurvey, parity int, options *RestoreOptions) (selected layout.NodeIndex, _ error) {
+func selectTableNode(surveys []*nodeSurvey, parity, quorum int, options *RestoreOptions) (selected layout.NodeIndex, _ error) {
 	var strays []layout.NodeIndex
 	var candidates []layout.Lineage
 	for node, candidate := range surveys {
@@ -88,14 +88,14 @@ func selectTableNode(surveys []*nodeSurvey, parity int, options *RestoreOptions)
 		return 0, newRefusal(`no node that answers has a disk with data, and "shardwalk status" has the state of each%s`, describeFirstError(surveys))
 	} else if len(strays) > 0 {
 		return 0, newRefusal("the disks of %s belong to another placement history than those of %s; %s",
-			options.joinNames(strays), options.GetName(selected), adviseOnStrays(surveys, strays, parity, options))
+			options.joinNames(strays), options.GetName(selected), adviseOnStrays(surveys, strays, parity, quorum, options))
 	}
 	return selected, nil
 }
 
-// adviseOnStrays returns the remedy for nodes whose lineage differs from that of the others. A disk votes only after a
-// quorum of its own lineage has answered, so a side with such a disk may have acknowledged writes, and must be kept.
-func adviseOnStrays(surveys []*nodeSurvey, strays []layout.NodeIndex, parity int, options *RestoreOptions) string {
+// adviseOnStrays returns the remedy for nodes whose lineage differs from that of the others. Either side may have
+// acknowledged writes, so it advises to empty one only if the other serves all its sets.
+func adviseOnStrays(surveys []*nodeSurvey, strays []layout.NodeIndex, parity, quorum int, options *RestoreOptions) string {
 	var others []layout.NodeIndex
 	copyCounts := map[layout.SetIndex]int{}
 	for node, survey := range surveys {
@@ -112,18 +112,34 @@ func adviseOnStrays(surveys []*nodeSurvey, strays []layout.NodeIndex, parity int
 			}
 		}
 	}
-	hasVotingDisk := func(node layout.NodeIndex) bool {
-		return slices.ContainsFunc(surveys[node].Disks, func(surveyed *diskSurvey) bool { return surveyed.CopyStatus != nil && surveyed.State.IsVoting })
-	}
-	areStraysVoting, areOthersVoting := slices.ContainsFunc(strays, hasVotingDisk), slices.ContainsFunc(others, hasVotingDisk)
 	switch {
-	case areStraysVoting == areOthersVoting:
-		return "either side may have writes that the other lacks, so empty no disk yet: find out which to keep, stop the other, and move the content of its disk directories elsewhere"
-	case areStraysVoting:
+	case isServedBy(surveys, strays, others, quorum):
+	case isServedBy(surveys, others, strays, quorum):
 		strays = others
+	default:
+		return "either side may have writes that the other lacks, so empty no disk yet: start the nodes that are down, and run this command again; " +
+			"if this message remains, find out which side to keep, stop the other, and move the content of its disk directories elsewhere"
 	}
 	return fmt.Sprintf("the cluster is in service without %s, so do not restore it again: stop only those nodes, move the content of their disk directories elsewhere, "+
 		"start them, and run this command again", options.joinNames(strays))
+}
+
+// isServedBy reports whether nodes have disks, and servingNodes have a quorum of voting disks in the set of each.
+// One voting disk proves nothing: it still votes after it has lost its quorum.
+func isServedBy(surveys []*nodeSurvey, nodes, servingNodes []layout.NodeIndex, quorum int) bool {
+	votingCounts := map[layout.SetIndex]int{}
+	for _, node := range servingNodes {
+		for _, surveyed := range surveys[node].Disks {
+			if surveyed.CopyStatus != nil && surveyed.State.IsVoting {
+				votingCounts[surveyed.ID.Set]++
+			}
+		}
+	}
+	var disks []*diskSurvey
+	for _, node := range nodes {
+		disks = append(disks, surveys[node].Disks...)
+	}
+	return len(disks) > 0 && !slices.ContainsFunc(disks, func(surveyed *diskSurvey) bool { return votingCounts[surveyed.ID.Set] < quorum })
 }
 
 // mayBeRestored reports whether the disk, or its drive, may have come from a backup and has not served since.
@@ -217,13 +233,21 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options
 	slices.SortFunc(plan.report.Sets, func(a, b RestoredSet) int { return cmp.Compare(a.Set, b.Set) })
 	plan.needsRestoreID, plan.needsBranch = !slices.Contains(current, sets[0]), sets[0].isWaiting
 	plan.report.DisablesAccessKeys = plan.needsRestoreID && !options.KeepAccessKeys
-	if len(current) > 0 && len(waiting) > 0 && plan.isPartial(table, waiting, newest) {
+	if len(current) > 0 && len(waiting) > 0 {
 		var nodes []layout.NodeIndex
 		for _, set := range current {
 			nodes = append(nodes, set.listNodes(set.usable)...)
 		}
-		return nil, newRefusal("set %d was copied at an earlier stop, and set %d was not restored and has a later state; restore the same backup on %s too, which discards that state; otherwise %s",
-			waiting[0].ID, current[0].ID, options.joinNames(nodes), recoverAdvice)
+		cause := fmt.Sprintf("set %d was copied at an earlier stop, and set %d was not restored and has a later state", waiting[0].ID, current[0].ID)
+		advice := fmt.Sprintf("restore the same backup on %s too, which discards that state; otherwise %s", options.joinNames(nodes), recoverAdvice)
+		if plan.isPartial(table, waiting, newest) {
+			return nil, newRefusal("%s; %s", cause, advice)
+		}
+		// The set that decides the tables has recorded one start after a move. The waiting sets may have run in any further one.
+		if newest != nil && !newest.IsRestoring && countMissedRestarts(table, waiting, newest) > 1 && !options.AssumeOneStop {
+			return nil, newRefusal("%s, unless set %d has been down ever since; if its disks were only moved, and have not run since the copy, "+
+				"add --keep-access-keys --assume-one-stop; if they are from a backup, %s", cause, waiting[0].ID, advice)
+		}
 	}
 	// No other set records the progress of a set, so only the operator can tell its move from its restore on new machines.
 	if !plan.needsRestoreID && newest != nil && !newest.IsRestoring && !options.KeepAccessKeys {
@@ -233,7 +257,7 @@ func planRestore(table *layout.Table, surveys []*nodeSurvey, parity int, options
 	return plan, nil
 }
 
-// isPartial reports whether the waiting sets have an earlier state than when they last ran. Otherwise their disks were only moved.
+// isPartial reports whether the waiting sets have an earlier state than when they last ran. Otherwise their disks may have been moved.
 func (p *restorePlan) isPartial(table *layout.Table, waiting []*surveyedSet, newest *copiedTable) bool {
 	// An interrupted restore has accepted this backup, and may have finished the other sets. A node that missed it still has its sync marks.
 	if newest != nil && newest.IsRestoring {
@@ -243,12 +267,22 @@ func (p *restorePlan) isPartial(table *layout.Table, waiting []*surveyedSet, new
 		return slices.ContainsFunc(set.older, func(older *diskSurvey) bool { return older.IsRolledBack })
 	}) {
 		return true
-	} else if newest == nil {
-		return false
 	}
+	// Only the set that decides the tables can record a cluster restart, so it has run since its copy.
+	return newest != nil && p.needsBranch && table.GetClusterRestart().Number != newest.ClusterRestart.Number
+}
+
+// countMissedRestarts counts the cluster restarts after newest, except those of a single group that has no waiting set.
+func countMissedRestarts(table *layout.Table, waiting []*surveyedSet, newest *copiedTable) uint64 {
 	missedCount := table.GetClusterRestart().Number - newest.ClusterRestart.Number
-	// A set that decides the tables and works has recorded the start that followed the move.
-	return missedCount > 1 || missedCount == 1 && p.needsBranch
+	for _, restart := range table.GroupRestarts {
+		if restart.Number > newest.ClusterRestart.Number && !slices.ContainsFunc(waiting, func(set *surveyedSet) bool {
+			return slices.ContainsFunc(set.Disks, func(location layout.Location) bool { return location.Node == restart.Node })
+		}) {
+			missedCount--
+		}
+	}
+	return missedCount
 }
 
 func classifyDisks(set *layout.Set, surveys []*nodeSurvey, parity int, options *RestoreOptions) *surveyedSet {

@@ -104,8 +104,10 @@ func New(options Options) *Service {
 	s.restart.isRecorded.Store(s.isNewCluster())
 	s.restart.isConfirmed.Store(s.restart.isRecorded.Load())
 	placement := s.layout.GetPlacement()
-	s.groupStart.savedRestart = placement.GetClusterRestart()
-	s.groupStart.isRecorded.Store(s.restart.isRecorded.Load() || len(placement.Branches) == 0)
+	if len(placement.Branches) > 0 {
+		s.groupStart.savedRestart = new(placement.GetClusterRestart())
+	}
+	s.groupStart.isRecorded.Store(s.restart.isRecorded.Load())
 	s.isTableKnown.Store(options.Disks.DriveCount() == 0 || placement.Version == 0 && len(placement.GetDisks(options.Node)) > 0)
 	return s
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -210,6 +211,59 @@ func TestCheckOfObjectsFollowsAMove(t *testing.T) {
 				if s.requireNoError(err); actual.IntactCount != expected.IntactCount || len(actual.Lost) > 0 {
 					t.Errorf("expected %d intact objects, actual %+v", expected.IntactCount, actual)
 				}
+			})
+		})
+	}
+}
+
+func TestRestoreRefusesAGroupThatWasCopiedWithAnOutdatedNode(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCopyScenario(topologyTwoGroups), func(s *script) {
+		s.crashMachines(s.machines...)
+		s.startMachinesAndWait(slices.Concat(s.machines[:4], s.machines[5:])...)
+		backup := diskBackup{}
+		for _, group := range [][]*machine{s.machines[4:8], s.machines[:4]} {
+			s.crashMachines(group...)
+			for _, m := range group {
+				backup[m] = s.copyStorage(m, 0)
+			}
+			s.startAllAndWait()
+		}
+		s.copyBack(backup, s.getStorageMachines()...)
+		s.startAllAndWait()
+		s.expectRefusedRestore("different stops")
+	})
+}
+
+func (s *script) startMachinesAndWait(machines ...*machine) {
+	for _, m := range machines {
+		s.start(m)
+	}
+	time.Sleep(10 * time.Second)
+}
+
+func TestMoveIsAcceptedAfterRestartsOfOtherGroups(t *testing.T) {
+	t.Parallel()
+	// A restart of the set with hash 0 may have been a start of the moved set too.
+	for name, includesTableSet := range map[string]bool{"third group": false, "all other groups": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, newCopyScenario(topology{nodeCount: 12, disksPerNode: 1, setSize: 4, parity: 1}), func(s *script) {
+				keys := s.putNumberedProbes(0, "key", 8)
+				s.copyBack(s.stopAndCopy(), s.machines[4:8]...)
+				restarted := slices.Concat(s.machines[:4], s.machines[8:])
+				if s.startMachinesAndWait(restarted...); !includesTableSet {
+					restarted = s.machines[8:12]
+				}
+				s.crashMachines(restarted...)
+				s.startMachinesAndWait(restarted...)
+				s.startAllAndWait()
+				if includesTableSet {
+					s.expectRefusedRestore("add --keep-access-keys --assume-one-stop")
+				}
+				_, err := s.runRestore(0, placement.RestoreOptions{KeepAccessKeys: true, AssumeOneStop: includesTableSet})
+				s.requireNoError(err)
+				s.waitUntilReady(s.machines...)
+				s.expectExactProbes(keys)
 			})
 		})
 	}
