@@ -446,9 +446,17 @@ func findCopiedTable(table *layout.Table, waiting []*surveyedSet, surveys []*nod
 			newest = selectNewer(newest, survey.CopiedTable) // The node may hold only sets that have been replaced.
 		}
 	}
-	if newest != nil && !newest.IsRestoring && newest.Version != table.Version {
-		return nil, newRefusal("the copies had version %d of the placement table, and have adopted version %d from a node that was not restored [%s]; %s; otherwise %s",
-			newest.Version, table.Version, options.joinNames(unrestored), repeatAdvice, recoverAdvice)
+	if newest == nil || newest.IsRestoring || newest.Version == table.Version {
+		return newest, nil
 	}
-	return newest, nil
+	// During a move of other sets, the set that decides the tables keeps running, and may for example resume lifecycle expiry.
+	advice := repeatAdvice
+	if waiting[0].ID != table.Sets[0].ID {
+		if slices.Equal(newest.SetsDigest, computeSetsDigest(table)) {
+			return newest, nil
+		}
+		advice = "if the disks were only moved, start their nodes on the former disks, and move them again; if they are from a backup, " + repeatAdvice
+	}
+	return nil, newRefusal("the copies had version %d of the placement table, and have adopted version %d from a node that was not restored [%s]; %s; otherwise %s",
+		newest.Version, table.Version, options.joinNames(unrestored), advice, recoverAdvice)
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -76,6 +77,14 @@ type copiedTable struct {
 	ClusterRestart layout.ClusterRestart `json:"ColdStart"`
 	// IsRestoring is set if stepPrepare has replaced it, so that an interrupted restore has accepted the copy.
 	IsRestoring bool
+	// SetsDigest is the result of computeSetsDigest.
+	SetsDigest []byte `json:",omitempty"`
+}
+
+// computeSetsDigest is equal for two tables of a lineage if no move, restore or branch lies between them.
+func computeSetsDigest(table *layout.Table) []byte {
+	digest := sha256.Sum256(fmt.Append(nil, table.Branches, table.RestoreID, table.NextSet, table.Sets, table.Moves, table.Handoffs))
+	return digest[:]
 }
 
 type restoreMessage = rpc.JSONMessage[restoreRequest]
@@ -127,7 +136,7 @@ func (r *Restorer) surveyNode(survey *nodeSurvey, needsTable bool) error {
 		// A drive of release 0.1.0 has no table.
 		if copied, err := decodeTable(r.tables.layout, encoded); err == nil {
 			branch := copied.GetBranch()
-			copiedTables[drive] = &copiedTable{copied.Version, copied.GetClusterRestart(), copied.RestoreID != 0 && copied.RestoreID == branch.ID && copied.GetClusterRestart().Version < branch.FirstVersion}
+			copiedTables[drive] = &copiedTable{copied.Version, copied.GetClusterRestart(), copied.RestoreID != 0 && copied.RestoreID == branch.ID && copied.GetClusterRestart().Version < branch.FirstVersion, computeSetsDigest(copied)}
 			survey.CopiedTable = selectNewer(survey.CopiedTable, copiedTables[drive])
 		}
 	}

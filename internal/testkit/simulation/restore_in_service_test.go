@@ -268,3 +268,22 @@ func TestMoveIsAcceptedAfterRestartsOfOtherGroups(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveIsAcceptedAfterATableThatKeepsTheSets(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCopyScenario(topologyTwoGroups), func(s *script) {
+		keys := s.putNumberedProbes(0, "key", 8)
+		s.copyBack(s.stopAndCopy(), s.machines[4:8]...)
+		s.startMachinesAndWait(s.machines[:4]...)
+		s.requireNoError(s.getProcess(0).Tables.UpdateTable(context.Background(), func(next *layout.Table) error {
+			next.IsLifecyclePaused = true
+			return nil
+		}))
+		s.startAllAndWait()
+		s.expectRefusedRestore("add --keep-access-keys")
+		_, err := s.runRestore(0, placement.RestoreOptions{KeepAccessKeys: true})
+		s.requireNoError(err)
+		s.waitUntilReady(s.machines...)
+		s.expectExactProbes(keys)
+	})
+}

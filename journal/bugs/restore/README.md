@@ -46,6 +46,11 @@
 | [restore-absent-disk](restore-absent-disk.md) | a disk that missed a restore deleted restored objects; a revoked key worked for 5 s after the command |
 | [restore-partial-as-move](restore-partial-as-move.md) | a restore of only the sets without hash 0 was accepted as a move (it still is with `--keep-access-keys`) |
 | [restore-repeated-version](restore-repeated-version.md) | a second restore of one backup repeated its recovery version, so an absent disk deleted restored objects |
+| [restores-1](restores-1.md) | one outdated node hid the restart of its group |
+| [restores-2](restores-2.md) | the restart of an unrelated group made `restore` refuse a move |
+| [restores-4](restores-4.md) | `restore` advised to empty the side with the acknowledged writes |
+| [restores-5](restores-5.md) | a repeated `recover --delete-lost` hid an intact version |
+| [restores-6](restores-6.md) | `lifecycle resume` made `restore` refuse the next group's move |
 | [runbooks-1](runbooks-1.md) | a machine brought the revocations of a restore drill into the original |
 | [runbooks-3](runbooks-3.md) | four mistakes in the manual's procedures ended in misleading advice or none |
 | [sequences-2](sequences-2.md) | a given-up drive deletes a bucket in a second recovery |

@@ -10,4 +10,4 @@
 
 **Tests** that fail on 0.4.0: `TestRecoveryDoesNotListTheHiddenEntryOfAnIntactVersion`, `TestRecoveryPromotesTheIntactEntryOfALostHead`. The script held in 3 of 3 runs.
 
-**Cost.** One lookup for each 2,048 lost records. The key is absent for a moment before that promotion. If the command is interrupted there, the version stays in the history, below a marker.
+**Cost.** One lookup for each 2,048 lost records. The first form of that promotion was not atomic: see [restores-5](restores-5.md).

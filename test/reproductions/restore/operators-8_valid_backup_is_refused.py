@@ -37,6 +37,7 @@ def check_restore(is_control: bool) -> bool:
         print("restore --confirm:", exit_status, output)
         # The disks cannot prove that this is one stop, so the refusal must name a flag that succeeds.
         if exit_status != 0 and "add --assume-one-stop" in output:
+            assert not is_control, "a backup of sets that all ran last time must need no flag"
             exit_status, output = cluster.run_command("restore", "--confirm", "--assume-one-stop")
             print("with --assume-one-stop:", exit_status, output)
         return exit_status != 0 or cluster.list_keys(0, "data") != sorted(KEYS)
