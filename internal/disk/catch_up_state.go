@@ -160,10 +160,17 @@ func (b *batch) applyStep(step *diskapi.AdvanceRequest) error {
 		b.editState().FloorTarget, b.highest = step.FloorTarget, max(b.highest, step.FloorTarget)
 	}
 	stored := b.getHealingStatus()
-	if cursors := b.advanceCursors(stored.SyncCursors, step.SyncCursors); !slices.Equal(cursors, stored.SyncCursors) {
+	cursors, heads := b.advanceCursors(stored.SyncCursors, step.SyncCursors), b.advanceCursors(stored.PeerHeads, step.PeerHeads)
+	for index, cursor := range cursors {
+		// Such a head may be in the log of a replaced drive. A catch-up that skipped to it would lose that source.
+		if cursor != stored.SyncCursors[index] && cursor.BootID != heads[index].BootID {
+			heads[index] = diskapi.Cursor{}
+		}
+	}
+	if !slices.Equal(cursors, stored.SyncCursors) {
 		b.editState().SyncCursors = cursors
 	}
-	if heads := b.advanceCursors(stored.PeerHeads, step.PeerHeads); !slices.Equal(heads, stored.PeerHeads) {
+	if !slices.Equal(heads, stored.PeerHeads) {
 		b.editState().PeerHeads = heads
 	}
 	for _, mark := range step.OrphanMarks {

@@ -238,6 +238,8 @@ type HeartbeatRequest struct {
 	WasUnreachable bool
 	// Unreachable are all the disks whose last heartbeat failed. The receiver calls them too.
 	Unreachable layout.DiskMask
+	// NonMembers are the disks that did not vote at the last heartbeats, or did not answer. Slow are the voting ones with slow syncs.
+	NonMembers, Slow layout.DiskMask
 	// UnhealthyCount is the number of the set's disks whose last heartbeat failed or had no IsHealthy.
 	UnhealthyCount int
 	// SyncedToken is the disk's last SyncToken that the coordinator has served.
@@ -254,7 +256,7 @@ type HeartbeatReply struct {
 	// IsHealthy is set if the disk votes, has the payloads of all committed writes, and is not about to be discarded.
 	// If it may lack a shard of an uncommitted write, Status.MayLackPrepares is set.
 	IsHealthy bool
-	// ReachesQuorum is set if the disk's node suspects the nodes of at most P disks of the set.
+	// ReachesQuorum is set unless more than P disks of the set are NonMembers, or on nodes that the disk's node suspects.
 	ReachesQuorum bool
 	// Absent are the disks that neither a coordinator nor this node reaches. Overdue ones have been so for the time to retire them.
 	Absent, Overdue layout.DiskMask

@@ -453,8 +453,8 @@ func (z *HeartbeatReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeartbeatRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = (*wireDiskID)(&z.Disk).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -464,6 +464,8 @@ func (z *HeartbeatRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.SessionID)
 	o = msgp.AppendBool(o, z.WasUnreachable)
 	o = msgp.AppendUint32(o, uint32(z.Unreachable))
+	o = msgp.AppendUint32(o, uint32(z.NonMembers))
+	o = msgp.AppendUint32(o, uint32(z.Slow))
 	o = msgp.AppendInt(o, z.UnhealthyCount)
 	o = msgp.AppendUint64(o, z.SyncedToken)
 	return
@@ -477,8 +479,8 @@ func (z *HeartbeatRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Disk).UnmarshalMsg(bts)
@@ -514,6 +516,24 @@ func (z *HeartbeatRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Unreachable = layout.DiskMask(zb0003)
 	}
+	{
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NonMembers")
+			return
+		}
+		z.NonMembers = layout.DiskMask(zb0004)
+	}
+	{
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slow")
+			return
+		}
+		z.Slow = layout.DiskMask(zb0005)
+	}
 	z.UnhealthyCount, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "UnhealthyCount")
@@ -530,7 +550,7 @@ func (z *HeartbeatRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeartbeatRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.IntSize + msgp.Uint64Size
+	s = 1 + (*wireDiskID)(&z.Disk).Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.IntSize + msgp.Uint64Size
 	return
 }
 

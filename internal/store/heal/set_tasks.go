@@ -22,7 +22,7 @@ func (s *Service) IsFirstWithQuorum(ctx context.Context, id layout.DiskID) bool 
 	return true
 }
 
-// reachesQuorum reports whether the nodes of at most P disks of the set seem down, paused or unreachable.
-func (c setClient) reachesQuorum() bool {
-	return c.selectSuspects(c.layout.AllDisks()).Count() <= c.layout.Parity()
+// reachesQuorum reports whether at most P disks of the set are in excluded, or on nodes that seem down, paused or unreachable.
+func (c setClient) reachesQuorum(excluded layout.DiskMask) bool {
+	return (excluded | c.selectSuspects(c.layout.AllDisks())).Count() <= c.layout.Parity()
 }

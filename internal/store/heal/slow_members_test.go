@@ -28,6 +28,11 @@ func TestSlowDriveStopsNeitherHealingNorPurges(t *testing.T) {
 		c.StartNode(2)
 		writeUntil("the new disk is ready", 15*time.Second, c.services[2].IsReady)
 		highest := c.inspectDisk(0).State.Highest
-		writeUntil("a purge has ended", 10*time.Minute, func() bool { return c.inspectDisk(6).State.Floor >= highest })
+		writeUntil("a purge has ended", 10*time.Minute, func() bool {
+			if c.services[0].IsBehind() {
+				c.t.Fatal("expected that a slow drive does not limit the gateways")
+			}
+			return c.inspectDisk(6).State.Floor >= highest
+		})
 	})
 }

@@ -22,7 +22,8 @@ type syncLagTracker struct {
 func (t *syncLagTracker) recordStatus(status *diskapi.Status, quorum int) {
 	pendingCount := 0
 	for index, head := range t.heads {
-		if status.SyncCursors[index].Sequence+maxStateEntries < head.Sequence {
+		// The head of another boot may be in the log of a replaced drive, whose sequence numbers no cursor would reach.
+		if cursor := status.SyncCursors[index]; cursor.BootID == head.BootID && cursor.Sequence+maxStateEntries < head.Sequence {
 			pendingCount++
 		}
 	}
@@ -33,9 +34,10 @@ func (t *syncLagTracker) recordStatus(status *diskapi.Status, quorum int) {
 }
 
 // IsBehind reports whether the coordinator of one of this node's disks does not keep up with the writes of its set.
+// A set with a slow drive does not count, because fewer writes would not shorten its syncs.
 func (s *Service) IsBehind() bool {
 	for _, supervisor := range *s.supervisors.Load() {
-		if supervisor.syncLag.isBehind.Load() {
+		if supervisor.syncLag.isBehind.Load() && !supervisor.hasSlowMember.Load() {
 			return true
 		}
 	}

@@ -114,3 +114,26 @@ func TestDiskIsRetiredBehindABacklog(t *testing.T) {
 		})
 	})
 }
+
+// The logs of the new drives start at zero, below the heads that their peers have stored.
+func TestReplacedDrivesLeaveNoLagAndNoHeads(t *testing.T) {
+	t.Parallel()
+	runCluster(t, testOptions{}, func(c *testCluster) {
+		c.stallCoordinator()
+		for range 4 * minBacklogEntries {
+			c.writeValue("key", "value")
+		}
+		time.Sleep(2 * time.Second)
+		c.Network.SetFilter(nil)
+		time.Sleep(20 * time.Second)
+		for _, index := range []layout.NodeIndex{2, 3} {
+			c.wipeNode(index)
+			c.StartNode(index)
+			c.waitUntilReady()
+		}
+		time.Sleep(20 * time.Second)
+		if head := c.inspectDisk(1).PeerHeads[2]; c.services[1].IsBehind() || head != (diskapi.Cursor{}) {
+			c.t.Errorf("expected no lag and no head of disk 2, actual isBehind=%t, head=%v", c.services[1].IsBehind(), head)
+		}
+	})
+}
