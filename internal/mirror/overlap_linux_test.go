@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -146,4 +147,22 @@ func TestFileThatMovesUpOnARemoteMountIsNoOverlap(t *testing.T) {
 		f.sync()
 		f.expectEvents(Deleted, "inner/a")
 	})
+}
+
+func TestFileTimesShowAnOverlapOnlyUnderTheEntriesOfTheSource(t *testing.T) {
+	for _, isWholeSource := range []bool{false, true} {
+		runInDirection(t, local, func(f *fixture) {
+			f.source.write(contents{"a": "1", "b": "2"})
+			f.destination.write(contents{"inner/a": "1"})
+			changeTime := unix.NsecToTimespec(time.Now().Add(-time.Hour).Truncate(time.Second).UnixNano())
+			f.options.Deletes, f.options.System = true, remoteSystem{faultySystem{frozenTimes{f.options.System, changeTime}, func(string, string) error { return nil }}}
+			if isWholeSource {
+				f.destination.write(contents{"inner/b": "2"})
+				f.expectFailure("appear to overlap")
+				return
+			}
+			f.sync()
+			f.expectEvents(Deleted, "inner/a")
+		})
+	}
 }

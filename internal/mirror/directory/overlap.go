@@ -167,7 +167,7 @@ func (d *Directory) hasPath(parent int, path string) (bool, error) {
 }
 
 // CheckNotPeerFile fails if the file name of this destination appears to be one that Peer has higher up. A union or a
-// caching mount hides the probes, but not that both have times which no copy of a sync has.
+// caching mount hides the probes, but not the equal times, nor that the file lies in a directory with Peer's entries.
 func (d *Directory) CheckNotPeerFile(name string) error {
 	statFile := func(side *Directory, name string) (stat unix.Stat_t, isFound bool) {
 		err := side.withParent("stat", name, func(parent int, base string) error { return d.system.Stat(parent, base, &stat) })
@@ -181,15 +181,27 @@ func (d *Directory) CheckNotPeerFile(name string) error {
 		return nil
 	}
 	own, isFound := statFile(d, name)
-	for ; isFound && own.Nlink <= 1 && hasSuffix; _, suffix, hasSuffix = strings.Cut(suffix, "/") {
+	for ; isFound && hasSuffix; _, suffix, hasSuffix = strings.Cut(suffix, "/") {
 		other, isOtherFound := statFile(d.Peer, suffix)
-		// A copy has its time in whole milliseconds. A mount may report no change time, and a coarse one proves nothing.
-		isPrecise := own.Mtim.Nano()%int64(time.Millisecond) != 0
-		isSameChange := own.Ctim == other.Ctim && (isPrecise || own.Ctim != own.Mtim) || isPrecise && (lacksChangeTime(d, &own) || lacksChangeTime(d.Peer, &other))
-		if isOtherFound && own.Size == other.Size && own.Mtim == other.Mtim && isSameChange {
-			return fmt.Errorf("nothing is deleted, because the source and the destination appear to overlap: %s has the size and the times of %s",
-				filepath.Join(d.path, name), filepath.Join(d.Peer.path, suffix))
+		isSameChange := own.Ctim == other.Ctim || lacksChangeTime(d, &own) || lacksChangeTime(d.Peer, &other)
+		if top := strings.TrimSuffix(name, suffix); isOtherFound && own.Size == other.Size && own.Mtim == other.Mtim && isSameChange && d.hasEntriesOfPeer(top) {
+			return fmt.Errorf("nothing is deleted, because the source and the destination appear to overlap: %s has the entries and the file times of %s; "+
+				"if it is a separate copy, delete or exclude it", filepath.Join(d.path, top), d.Peer)
 		}
 	}
 	return nil
+}
+
+// hasEntriesOfPeer reports whether the directory name has most of the first entries of Peer's top. A mount's cache may be outdated.
+func (d *Directory) hasEntriesOfPeer(name string) bool {
+	const sampleSize = 100
+	var entryCount, commonCount int
+	_, err := d.Peer.hasEntry(d.Peer.top, ".", "", func(base string) bool {
+		if d.withParent("stat", name+base, func(parent int, base string) error { return d.system.Stat(parent, base, new(unix.Stat_t)) }) == nil {
+			commonCount++
+		}
+		entryCount++
+		return entryCount == sampleSize
+	})
+	return err != nil || 2*commonCount > entryCount
 }
