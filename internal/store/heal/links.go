@@ -90,17 +90,32 @@ func (d *diskSupervisor) visitAllPayloads(ctx context.Context, cursor *passCurso
 	})
 }
 
-// checkLinkTargets runs checkPayload for the writes that have linked a file of one of sources.
-func (d *diskSupervisor) checkLinkTargets(ctx context.Context, sources []record.WriteID, throttle Throttle) (hasDamage bool, _ error) {
-	err := d.client.visitLinkTargets(ctx, d.id.Index, sources, func(writes []diskapi.LinkedWrite) error {
-		for _, write := range writes {
-			isDamaged, err := d.checkPayload(ctx, write.Key, &newLinkedChange(write).Record, throttle)
-			if hasDamage = hasDamage || isDamaged; err != nil {
-				return err
+// checkLinkTargets is checkPayload for the writes that have linked a file of one of sources. It checks each write once,
+// because links can form a cycle.
+func (d *diskSupervisor) checkLinkTargets(ctx context.Context, sources []record.WriteID, throttle Throttle) (hasDamage bool, err error) {
+	isChecked := map[record.WriteID]bool{}
+	for _, source := range sources {
+		isChecked[source] = true
+	}
+	for len(sources) != 0 && err == nil {
+		var dropped []record.WriteID
+		err = d.client.visitLinkTargets(ctx, d.id.Index, sources, func(writes []diskapi.LinkedWrite) error {
+			for _, write := range writes {
+				if isChecked[write.WriteID] {
+					continue
+				}
+				isChecked[write.WriteID] = true
+				isDamaged, isDropped, err := d.checkOwnCopy(ctx, write.Key, &newLinkedChange(write).Record, throttle)
+				if hasDamage = hasDamage || isDamaged; err != nil {
+					return err
+				} else if isDropped {
+					dropped = append(dropped, write.WriteID)
+				}
 			}
-		}
-		return nil
-	})
+			return nil
+		})
+		sources = dropped
+	}
 	return hasDamage, err
 }
 

@@ -33,6 +33,7 @@
 | [L15](L15.md) | a damaged journal header cost an intact index |
 | [leads-5](leads-5.md) | a drive that replaced a hung one was never opened |
 | [leads-11](leads-11.md) | the orphan clean-up outgrew its message |
+| [link-cycle](link-cycle.md) | a cycle of links overflowed a node's stack |
 | [media-1](media-1.md) | a disk repeats a slow read error after the fault has passed |
 | [media-2](media-2.md) | a restart drops a backlog of damage reports while the scrub is slow |
 | [media-3](media-3.md) | a restart dropped a requested scrub |
