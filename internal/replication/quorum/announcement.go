@@ -47,6 +47,9 @@ func (w *Write) decideAnnouncements(ctx context.Context, succession *Succession,
 		} else if counter > succession.Counter {
 			return false, nil
 		}
+		if key == w.target.RemovedEntry && !id.IsMarker {
+			continue // A reproposal could need space, which a full cluster lacks.
+		}
 		// The read can confirm a marker that no disk of the promise had.
 		succession.NewestMillis = max(succession.NewestMillis, id.Millis)
 		current, err := w.client.settleCounter(ctx, w.target.Set, key, counter, sourceWaitTimeout)

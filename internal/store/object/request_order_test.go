@@ -326,3 +326,15 @@ func TestRemovalOfAnOlderVersionOvertakesNoWrite(t *testing.T) {
 		f.check(err)
 	})
 }
+
+// A reproposal of the version would need space, which a full cluster lacks.
+func TestRemovalDoesNotReproposeItsOwnExpiringVersion(t *testing.T) {
+	t.Parallel()
+	runDefaultFixture(t, func(f *fixture) {
+		history, current := f.writeHistory("vm"), f.getBucket()
+		f.interruptAtCommit(isEntryKey, func(ctx context.Context) error { return f.store.ExpireVersion(ctx, current, history[0], history[1:]) })
+		f.dropRequests(diskapi.Prepare.ID, f.Layout.AllDisks())
+		f.removeVersion(history[0].VersionID)
+		f.expectNoVersion(history[0].VersionID)
+	})
+}

@@ -280,7 +280,7 @@ func (r *versionRemoval) findSuccessor(ctx context.Context, isLive bool) (next s
 // replaceHead removes the version under a promise on the head, and commits its successor there. The successor keeps its entry.
 func (r *versionRemoval) replaceHead(ctx context.Context, isLive bool, expected successor) (err error) {
 	target := r.head
-	target.KeepsNewest = !expected.isNewest
+	target.KeepsNewest, target.RemovedEntry = !expected.isNewest, record.GetEntryKey(r.head.Key, r.id)
 	target.Condition = func(source *record.Record) error {
 		if (source.Kind == record.KindObject) != isLive || isLive && !r.isRemovedVersion(source) {
 			return errStepOutdated

@@ -71,4 +71,4 @@ The reply to an inspection has a new field, which needs RPC protocol 7. The stor
 - A client's removal of an object that was not acknowledged can still take effect later, as any failed write can.
 - Each removal of a marker queues behind the key's writers (announcements-2, open). An independent model's test removed 1,000 old markers of one key in a batch, beside 24 writers of it: 790 got `SlowDown` after 45 s, where 0.4.0 took 9.7 s. A repeat goes on with the rest.
   Such a removal needs the lock only because writers wait for its announcement. They could ignore that of a marker below their source, and disks would then have to accept it below the head's promise. That was not tried.
-- An expiry that is excluded restarts the age of its version.
+- An expiry that is excluded restarts the age of its version, and the reproposal can need space. On full disks, the removal of a version took 11 s in one run, after an interrupted expiry of it. It now skips it, because its tombstone decides it. The removal of a newer version of that key still waits.
