@@ -164,10 +164,15 @@ func (l *Limiter) adjustRequestLimitLocked(peers loadSummary, nodeCount int) {
 	}
 	// Writes wait for a quorum, and the limit follows the median delay. Only healing waits for every disk, so only its lag
 	// shows that a minority of the nodes is saturated, or that its round trips are too long for the rate of writes (I27).
-	if time.Since(l.cluster.healingBehindTime) < healingReportLifetime {
-		targetDelay, l.lowestLimit = sharedTargetDelay, max(l.lowestLimit*lowestLimitDecrease, minHealingLimit)
+	// A slow drive causes lag too, so the lowest limit falls only while the delay exceeds even the usual target.
+	isHealingBehind := time.Since(l.cluster.healingBehindTime) < healingReportLifetime
+	if isHealingBehind && peers.queueDelay > targetDelay {
+		l.lowestLimit = max(l.lowestLimit*lowestLimitDecrease, minHealingLimit)
 	} else {
 		l.lowestLimit = min(l.lowestLimit*lowestLimitIncrease, minNodeLimit)
+	}
+	if isHealingBehind {
+		targetDelay = sharedTargetDelay
 	}
 	limit := l.requestLimits[l.mode]
 	// The limit first moves halfway to that of the peers. Otherwise the limits would drift apart, and a slow

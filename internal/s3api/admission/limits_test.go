@@ -61,7 +61,7 @@ func TestLimitFallsWhileAllPollsTimeOut(t *testing.T) {
 	})
 }
 
-// The gateway has no disks, so only a peer's report shows the lag. The median delay is within the target of an import.
+// The gateway has no disks, so only a peer's report shows the lag.
 func TestLimitFallsWhileHealingIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const writeCount = 400
@@ -79,7 +79,10 @@ func TestLimitFallsWhileHealingIsBehind(t *testing.T) {
 		if runIntervals(100, 0, true); pool.limit < writeCount {
 			t.Errorf("expected no waiting writes on idle nodes, actual limit %d", pool.limit)
 		}
-		if runIntervals(100, exclusiveTargetDelay/2, true); pool.limit != minHealingLimit {
+		if runIntervals(100, exclusiveTargetDelay/2, true); pool.limit != minNodeLimit {
+			t.Errorf("expected the limit %d within the usual target delay, actual %d", minNodeLimit, pool.limit)
+		}
+		if runIntervals(100, 2*exclusiveTargetDelay, true); pool.limit != minHealingLimit {
 			t.Errorf("expected the limit %d while healing is behind, actual %d", minHealingLimit, pool.limit)
 		}
 		if runIntervals(1200, 2*exclusiveTargetDelay, false); pool.limit != minNodeLimit {
