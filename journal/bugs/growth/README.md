@@ -46,3 +46,4 @@
 | [catch-up-scan-restart](catch-up-scan-restart.md) | a catch-up that lost its sources scanned from the first key again (part of K31) |
 | [versions-9](versions-9.md) | a partial partition stopped a set's lifecycle scans |
 | [faults-3](faults-3.md) | one slow drive kept the other disks of its set from becoming healthy |
+| [backlogs-1](backlogs-1.md) | after drive replacements, all gateways kept their limits low |

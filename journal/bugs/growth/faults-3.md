@@ -10,4 +10,4 @@
 
 **Test.** `TestSlowDriveStopsNeitherHealingNorPurges` fails without either part.
 
-**Cost.** Purges of such a set take minutes. Its cursors lag, so under overload the gateways admit fewer requests.
+**Cost.** Purges of such a set take minutes. Its lag is not reported to the gateways, even under overload.

@@ -8,6 +8,8 @@
 
 **Rejected.** Giving the tasks to healing's coordinator. Right after a start there is none, and on busy nodes many take over for a moment, each of which would begin a scan.
 
-**Test.** `TestTasksPassOverANodeWithoutAQuorum` fails without the fix.
+**Wrong guess.** That reachable nodes make a quorum. A second model showed the same stop with one offline disk and one cut link (backlogs-2). A node now also subtracts the disks that its coordinator reports as not voting.
+
+**Tests.** `TestTasksPassOverANodeWithoutAQuorum` and `TestTasksPassOverANodeWithoutAQuorumOfVotingDisks` fail without the fix.
 
 **Cost.** One call for each set and check. While an earlier disk is offline on a running node, two nodes scan the set.

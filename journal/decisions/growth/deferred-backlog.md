@@ -18,7 +18,7 @@ import, with 0.5 to 0.8 million records on each disk. The machine's other cores 
 | a comparison proportional to the differences | not built | An import leaves differences in most pages, and each start computes the digests from the whole index. |
 | an intact disk votes without copying (an independent model's prototype) | 1.5 to 3.2 s, by its author | Unsafe: see below. |
 | that, with stored heads as evidence of a rollback (its review's proposal) | not built | It leaves a window. In the review's own test, no heartbeat falls between the snapshot and the power loss. |
-| **an intact disk copies from stored heads** | 4.2 to 4.6 s in 3 runs | Chosen. |
+| **an intact disk copies from stored heads** | 3.5 to 4.6 s in 6 runs | Chosen. |
 
 ## Why the prototype was unsafe
 
@@ -76,8 +76,9 @@ I checked each decision that might take "voting" for "caught up":
 ## Checks
 
 - Five broken variants, each caught by a scripted test in `deferral_test.go`.
-- Random schedules in the scaled build, which defers every backlog that it may: 1,000 with 4,099 deferrals, and no failure.
-- The review's `deferral_1` and `deferral_2` hold.
+- Random schedules in the scaled build, which defers every backlog that it may: 4,880 of seven families, with over 13,000 deferrals and no failure.
+- The review's `deferral_1` and `deferral_2` held in 3 runs each.
+- Killed under the overload of limits-2, 16 nodes on 3 cores served after 5.5 s and were ready after 7.7 s (one run).
 - Not done here: the 48 machines, and power loss on real drives. The scripts kill processes, and the simulation drops unsynced data.
 
 ## Cost
