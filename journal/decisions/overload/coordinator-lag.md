@@ -38,7 +38,7 @@ So B alone **fails**: the saturated nodes stay saturated.
 | 0.4.0 | 0 | 1, after an overrun | 3 to 4 | 418 MiB |
 | B and C | 3 | 0 | 3 to 4; each such disk was rebuilding shards that it had missed | 459 MiB |
 
-**C's two parts.** One slow drive causes lag too, which no limit cures. One run each, and two of the last row's import beside a slow drive:
+**C's two parts.** One slow drive causes lag too, which no limit cures. One run each, and two of the last row's import beside a slow drive. Those rates were measured on shared cores, where a control run once lost 43%:
 
 | while healing is behind | import beside a slow drive | import without a fault |
 | --- | --- | --- |
