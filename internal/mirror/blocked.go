@@ -120,9 +120,9 @@ func (r *run) checkBlockersAreDeletable(ctx context.Context) error {
 }
 
 // failBlockedCopies reports those that no delete has made room for.
-func (r *run) failBlockedCopies() error {
+func (r *run) failBlockedCopies(ctx context.Context) error {
 	return r.blocked.drain(func(blocked *pendingCopy) {
-		r.replacements.uncopied.add(blocked.object, r.source)
+		r.replacements.uncopied.add(r.describeContent(ctx, blocked.object), r.source)
 		r.fail(blocked.Name, blocked.Err)
 	})
 }

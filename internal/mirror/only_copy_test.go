@@ -234,24 +234,26 @@ func TestSmallFileThatIsRewrittenFailsNoOtherReplacement(t *testing.T) {
 }
 
 func TestReplacementWaitsForABlockedCopyOfItsContent(t *testing.T) {
-	runInDirections(t, []string{down, local}, func(f *fixture) {
-		backup := contents{"archive": "a file", "report": "first"}
-		f.destination.write(backup)
-		f.source.write(contents{"archive/report": "first", "report": "the second", "locked": "1"})
-		f.options.Deletes = true
-		isLocked := true
-		f.interceptSourceReads(func(base string) error {
-			if base == "locked" && isLocked {
-				return unix.EACCES
-			}
-			return nil
+	for _, newContent := range []string{"the second", "later"} {
+		runInDirections(t, []string{down, local}, func(f *fixture) {
+			backup := contents{"archive": "a file", "report": "first"}
+			f.destination.write(backup)
+			f.source.write(contents{"archive/report": "first", "report": newContent, "locked": "1"})
+			f.options.Deletes = true
+			isLocked := true
+			f.interceptSourceReads(func(base string) error {
+				if base == "locked" && isLocked {
+					return unix.EACCES
+				}
+				return nil
+			})
+			f.expectFailure("3 of the keys failed")
+			f.destination.expect(backup)
+			isLocked = false
+			f.sync()
+			f.destination.expect(f.source.read())
 		})
-		f.expectFailure("3 of the keys failed")
-		f.destination.expect(backup)
-		isLocked = false
-		f.sync()
-		f.destination.expect(f.source.read())
-	})
+	}
 }
 
 func TestFileThatFailsDoesNotStopAnotherOfItsSize(t *testing.T) {

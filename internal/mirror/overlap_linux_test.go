@@ -149,6 +149,16 @@ func TestFileThatMovesUpOnARemoteMountIsNoOverlap(t *testing.T) {
 	})
 }
 
+func TestEqualPreciseTimesShowAnOverlapInOneBranchOfAUnion(t *testing.T) {
+	runInDirection(t, local, func(f *fixture) {
+		f.source.write(contents{"a": "1", "b": "2", "c": "3"})
+		f.destination.write(contents{"inner/a": "1"})
+		changeTime := unix.NsecToTimespec(time.Now().Add(-time.Hour).Truncate(time.Second).UnixNano() + 1)
+		f.options.Deletes, f.options.System = true, remoteSystem{faultySystem{frozenTimes{f.options.System, changeTime}, func(string, string) error { return nil }}}
+		f.expectFailure("appear to overlap")
+	})
+}
+
 func TestFileTimesShowAnOverlapOnlyUnderTheEntriesOfTheSource(t *testing.T) {
 	for _, isWholeSource := range []bool{false, true} {
 		runInDirection(t, local, func(f *fixture) {

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -77,8 +78,14 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 		p.abort(err)
 		return
 	}
+	contents := make([]storage.Object, len(batch))
+	for index, pending := range batch {
+		if pending.Err != nil {
+			contents[index] = p.describeContent(context.Background(), pending.object) // It reads at most a small file.
+		}
+	}
 	p.update(func() error {
-		for _, pending := range batch {
+		for index, pending := range batch {
 			blocker, isBlocked := errors.AsType[*storage.BlockedError](pending.Err)
 			switch {
 			case pending.Err == nil:
@@ -92,7 +99,7 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 				}
 			case isBlocked && p.options.Deletes && p.blocked.hasRoom():
 				if p.replacements.blocked != nil {
-					p.replacements.blocked.add(pending.object, p.source)
+					p.replacements.blocked.add(contents[index], p.source)
 				}
 				if err := p.blocked.add(pending, blocker); err != nil {
 					return err
@@ -101,7 +108,7 @@ func (p *publisher) publishBatch(batch []*pendingCopy) {
 				if isBlocked {
 					p.destination.Discard(pending.Written)
 				}
-				p.replacements.uncopied.add(pending.object, p.source)
+				p.replacements.uncopied.add(contents[index], p.source)
 				p.reportLocked(Event{Kind: Failed, Name: pending.Name, Err: pending.Err})
 			}
 		}

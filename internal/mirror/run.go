@@ -114,7 +114,7 @@ func (r *run) copyAndDelete(ctx context.Context) error {
 		err = r.deleteExtras(ctx, last)
 	}
 	if ctx.Err() == nil {
-		err = errors.Join(err, r.failBlockedCopies(), r.applyPostponed(ctx))
+		err = errors.Join(err, r.failBlockedCopies(ctx), r.applyPostponed(ctx))
 	}
 	return err
 }

@@ -57,6 +57,7 @@
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
 | [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |
+| [retests-2](retests-2.md) | the guard against hidden overlaps missed one branch of a union |
 | [scan-shared-streams](scan-shared-streams.md) | two consumers of one `scan` shared its rows |
 | [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
 | [spec-1](spec-1.md) | `undelete` destroyed versions where versioning was suspended |

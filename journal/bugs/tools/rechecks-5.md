@@ -8,6 +8,8 @@
 
 **Fix.** Such a replacement is postponed until the blocked copies are published or have failed. It still precedes every final delete.
 
+A later tester showed that this missed two reports of one size (retests-1): a copy that had failed at its publication was known only by its size. It now has its digest, like any other failure.
+
 **Cost and limits.** A grown file is not recognized there.
 
 **Test:** `TestReplacementWaitsForABlockedCopyOfItsContent`.
