@@ -17,3 +17,4 @@
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 and 0.3.1 cost |
 | [full-rig-0.4.0](full-rig-0.4.0.md) | The wave and 200 real jobs on 40 million objects, with the code of 0.4.0. |
 | [targets-0.4.0](targets-0.4.0.md) | The targets of 0.4.0, met and missed. |
+| [cost-of-fixes-0.5.0](cost-of-fixes-0.5.0.md) | Plain requests and the wave after the first fixes of 0.4.0's bugs. |

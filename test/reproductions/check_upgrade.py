@@ -314,9 +314,13 @@ class UpgradeCheck:
             self.counts["checked_diffs"] += 1
 
     def check_proxy_mismatch(self):
-        """A proxy of another release than the nodes' must serve reads, and refuse writes."""
+        """A proxy of another release than the nodes' must serve reads. It must refuse writes if one side precedes 0.4.0, and otherwise serve them."""
         self.send_request("proxy", "GET", STATIC_KEYS[0])
-        for method in ("PUT", "DELETE"):
+        for method, expected_status in (("PUT", 200), ("DELETE", 404)):
+            if self.earlier_release >= (0, 4, 0):
+                assert self.cluster.send_request("proxy", method, "/data/proxy-mismatch").status < 300
+                assert self.cluster.send_request(0, "GET", "/data/proxy-mismatch").status == expected_status
+                continue
             response = self.cluster.send_request("proxy", method, f"/data/{STATIC_KEYS[0]}")
             assert response.status >= 400 and b"pgrade" in response.body, response[:2]
         self.send_request(0, "GET", STATIC_KEYS[0])

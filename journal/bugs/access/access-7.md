@@ -10,4 +10,4 @@
 
 **Test.** `TestUnsignedUsageIsNotCounted`, `TestReportCannotOverflowACounter`, `TestRequestTimeHeaderOfATrustedLoadBalancerDatesItsObject` and `TestProxiedDownloadMayStallForLonger`. The finder's script held in 3 of 3 runs.
 
-**Cost.** Behind an nginx that is not listed as trusted, an object has the time of the end of its upload. A proxy of 0.4.0 loses its usage reports and its longer timeout. The holder of a secret can still overstate that key's own usage.
+**Cost.** Behind an nginx that is not listed as trusted, an object has the time of the end of its upload. That brings back [rewrites-1](../writes/rewrites-1.md) there: `aws s3 sync` misses a change during an upload. Its script showed that, and now lists nginx as the manual says. A proxy of 0.4.0 loses its usage reports and its longer timeout. The holder of a secret can still overstate that key's own usage.

@@ -26,7 +26,7 @@ def limit_upload_rate():
 
 def main():
     limit_upload_rate()
-    with Cluster("--tls") as cluster:
+    with Cluster("--tls", "--s3-trusted-load-balancers=127.0.0.1") as cluster:
         start_load_balancer(cluster, "haproxy.cfg" if IS_CONTROL else "nginx.conf")
         cluster.put_objects("data", [])
         path = cluster.directory / "source" / "sample.vcf"
