@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -103,13 +105,19 @@ func (b *batch) addUntrustedLinks(missingSegments []uint32, linked *keyspace.Lin
 }
 
 // recordLinks stores the links of the write id, also those that have failed: a rebuild during a move needs their sources.
+// It keeps the earlier links of id, because a rebuild links a twin, which the old disks may lack.
 func (b *batch) recordLinks(id record.WriteID, linked keyspace.LinkNode) error {
 	previous, err := b.getLinkNode(id)
 	if err != nil {
 		return err
 	}
-	linked.Targets = previous.Targets
-	b.setTracked(b.encodeWriteID(keyspace.Link, id), linked.Encode())
+	isStored := map[diskapi.FileLink]bool{}
+	for _, link := range previous.Files {
+		isStored[link] = true
+	}
+	addedLinks := slices.DeleteFunc(slices.Clone(linked.Files), func(link diskapi.FileLink) bool { return isStored[link] })
+	merged := keyspace.LinkNode{Key: linked.Key, Files: slices.Concat(previous.Files, addedLinks), Targets: previous.Targets}
+	b.setTracked(b.encodeWriteID(keyspace.Link, id), merged.Encode())
 	for _, sourceID := range linked.ListSources() {
 		source, err := b.getLinkNode(sourceID)
 		targets := []record.WriteID{id}
@@ -253,7 +261,47 @@ func (b *batch) isLinkNodeNeeded(id record.WriteID) (bool, error) {
 	node, nodeErr := b.getLinkNode(id)
 	hasSource, sourceErr := b.hasAnyEntry(keyspace.Link, node.ListSources()...)
 	hasTarget, targetErr := b.hasAnyEntry(keyspace.Link, node.Targets...)
-	hasFiles, filesErr := b.hasAnyEntry(keyspace.Segments, id)
-	hasFiles = hasFiles || b.disk.shards.IsCandidate(id)
-	return hasSource && hasTarget || hasFiles && (hasSource || hasTarget), errors.Join(nodeErr, sourceErr, targetErr, filesErr)
+	hasFiles, filesErr := b.hasShardFiles(id)
+	err := errors.Join(nodeErr, sourceErr, targetErr, filesErr)
+	// The nodes of a cycle are each other's sources and targets, so their neighbors prove nothing. Every cycle has a
+	// node with a source of a higher id, and only such a node pays for a traversal.
+	hasHigherSource := slices.ContainsFunc(node.ListSources(), func(source record.WriteID) bool { return bytes.Compare(source[:], id[:]) > 0 })
+	if err == nil && hasSource && hasTarget && hasHigherSource {
+		return b.isOnPathBetweenFiles(id)
+	}
+	return hasSource && hasTarget || hasFiles && (hasSource || hasTarget), err
+}
+
+func (b *batch) hasShardFiles(id record.WriteID) (bool, error) {
+	isListed, err := b.hasAnyEntry(keyspace.Segments, id)
+	return isListed || b.disk.shards.IsCandidate(id), err
+}
+
+// isOnPathBetweenFiles reports whether links lead from a write that has files, through the write id, to another that has files.
+func (b *batch) isOnPathBetweenFiles(id record.WriteID) (bool, error) {
+	sources, sourceErr := b.findReachableWritesWithFiles(id, (*keyspace.LinkNode).ListSources)
+	targets, targetErr := b.findReachableWritesWithFiles(id, func(node *keyspace.LinkNode) []record.WriteID { return node.Targets })
+	hasBothEnds := len(sources) > 0 && len(targets) > 0
+	maps.Copy(sources, targets)
+	return hasBothEnds && len(sources) > 1, errors.Join(sourceErr, targetErr)
+}
+
+// findReachableWritesWithFiles returns the writes that have files, among start and those that listNeighbors leads to from it.
+func (b *batch) findReachableWritesWithFiles(start record.WriteID, listNeighbors func(*keyspace.LinkNode) []record.WriteID) (map[record.WriteID]bool, error) {
+	found, isVisited := map[record.WriteID]bool{}, map[record.WriteID]bool{start: true}
+	for pending := []record.WriteID{start}; len(pending) > 0; pending = pending[1:] {
+		node, nodeErr := b.getLinkNode(pending[0])
+		hasFiles, filesErr := b.hasShardFiles(pending[0])
+		if err := errors.Join(nodeErr, filesErr); err != nil {
+			return found, err
+		} else if hasFiles {
+			found[pending[0]] = true
+		}
+		for _, neighbor := range listNeighbors(&node) {
+			if !isVisited[neighbor] {
+				pending, isVisited[neighbor] = append(pending, neighbor), true
+			}
+		}
+	}
+	return found, nil
 }

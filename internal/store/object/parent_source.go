@@ -29,7 +29,7 @@ func (s *shardSource) setParent(ctx context.Context, parent *layout.Set) error {
 		return nil
 	}
 	cluster, transport := s.store.layout, s.store.client.Transport
-	s.linkSources = map[diskapi.SegmentID]diskapi.SegmentID{}
+	s.linkSources = map[diskapi.SegmentID][]diskapi.SegmentID{}
 	for pending := []record.WriteID{s.stored.Version.WriteID}; len(pending) > 0; {
 		requested := pending
 		round := quorum.Round[diskapi.LinkSourcesReply]{
@@ -46,8 +46,8 @@ func (s *shardSource) setParent(ctx context.Context, parent *layout.Set) error {
 		sourceIDs := map[record.WriteID]bool{}
 		for index := range replies.Disks.All() {
 			for _, link := range replies.ByDisk[index].Links {
-				if _, isKnown := s.linkSources[link.File]; !isKnown {
-					s.linkSources[link.File], sourceIDs[link.Source.WriteID] = link.Source, true
+				if sources := s.linkSources[link.File]; !slices.Contains(sources, link.Source) {
+					s.linkSources[link.File], sourceIDs[link.Source.WriteID] = append(sources, link.Source), true
 				}
 			}
 		}
@@ -59,8 +59,10 @@ func (s *shardSource) setParent(ctx context.Context, parent *layout.Set) error {
 // isAbsentFromParent reports whether the parent's disk at index has no index entry for the write, or for any whose files it has linked.
 func (s *shardSource) isAbsentFromParent(ctx context.Context, index layout.DiskIndex, ignoresBlankSources bool) bool {
 	writeIDs := map[record.WriteID]bool{s.stored.Version.WriteID: true}
-	for _, source := range s.linkSources {
-		writeIDs[source.WriteID] = true
+	for _, sources := range s.linkSources {
+		for _, source := range sources {
+			writeIDs[source.WriteID] = true
+		}
 	}
 	for writeID := range writeIDs {
 		reply, err := diskapi.ExportPayloads.Call(ctx, s.store.client.Transport, s.parent.Disks[index].Node, s.newParentPayloadRequest(index, writeID))
@@ -137,11 +139,25 @@ func (s *shardSource) isCopiedWithinDrive(index layout.DiskIndex) bool {
 	return s.parent.ID > s.set && s.parent.Disks[index].Drive == s.store.layout.GetPlacement().GetSet(s.set).Disks[index].Drive
 }
 
-func (s *shardSource) startParentBlockRead(index layout.DiskIndex, file diskapi.SegmentID, stripe erasure.Stripe, results chan<- blockResult) {
-	request := newBlockRequest(layout.DiskID{Set: s.parent.ID, Index: index}, file, stripe)
+// listLinkedFiles returns file and its direct and indirect sources, each once, in breadth-first order.
+func (s *shardSource) listLinkedFiles(file diskapi.SegmentID) []diskapi.SegmentID {
+	files, isListed := []diskapi.SegmentID{file}, map[diskapi.SegmentID]bool{file: true}
+	for index := 0; index < len(files); index++ {
+		for _, source := range s.linkSources[files[index]] {
+			if !isListed[source] {
+				files, isListed[source] = append(files, source), true
+			}
+		}
+	}
+	return files
+}
+
+// startParentBlockRead reads stripe from the first of files that the parent's disk at index has.
+func (s *shardSource) startParentBlockRead(index layout.DiskIndex, files []diskapi.SegmentID, stripe erasure.Stripe, results chan<- blockResult) {
+	request := newBlockRequest(layout.DiskID{Set: s.parent.ID, Index: index}, files[0], stripe)
 	diskapi.ExportSegment.Start(s.store.client.Transport, s.parent.Disks[index].Node, request, func(reply *diskapi.ReadSegmentReply, err error) {
-		if source, isLinked := s.linkSources[file]; isLinked && errors.Is(err, diskapi.ErrNoPayload) {
-			s.startParentBlockRead(index, source, stripe, results)
+		if len(files) > 1 && errors.Is(err, diskapi.ErrNoPayload) {
+			s.startParentBlockRead(index, files[1:], stripe, results)
 			return
 		}
 		newBlockCallback(index, results)(reply, err)

@@ -42,7 +42,7 @@ var _ = registerMutations([]mutation{
 		{"disk/repair.go", "return b.markLinksMissing(writeID)", "return nil"},
 	}},
 	{"a linked file has no source on the old disks", "TestMoveRebuildsLinkedShardsFromTheOldDisks", []sourceEdit{
-		{"store/object/parent_source.go", "isLinked && errors.Is(err, diskapi.ErrNoPayload)", "isLinked && false"},
+		{"store/object/parent_source.go", "len(files) > 1 && errors.Is(err, diskapi.ErrNoPayload)", "false"},
 	}},
 })
 
@@ -369,27 +369,29 @@ func TestSearchForLostObjectsCoversLinkedShards(t *testing.T) {
 	})
 }
 
+// countLinks returns the number of linked writes that the first disk has recorded.
+func (s *linkScript) countLinks() int {
+	reply, err := diskapi.ListLinks.Call(s.ctx, s.getProcess(1).Client.Transport, 0, &diskapi.LinksRequest{Limit: 100})
+	s.requireNoError(err)
+	return len(reply.Writes)
+}
+
 func TestLinksArePrunedOnceTheirSourcesHaveNoFiles(t *testing.T) {
 	t.Parallel()
 	runScript(t, newLinkScenario(), func(script *script) {
 		s := newLinkScript(script, true)
-		countLinks := func() int {
-			reply, err := diskapi.ListLinks.Call(s.ctx, s.getProcess(1).Client.Transport, 0, &diskapi.LinksRequest{Limit: 100})
-			s.requireNoError(err)
-			return len(reply.Writes)
-		}
 		id := s.putVersion(linkedKey, s.content)
 		download, err := s.openVersion(id)
 		s.requireNoError(err)
 		s.removeVersion(s.deleteKey(linkedKey))
 		s.deleteKey(linkedKey)
 		time.Sleep(3 * time.Minute)
-		if count := countLinks(); count != 3 {
+		if count := s.countLinks(); count != 3 {
 			t.Errorf("expected 3 links during the download of their first source, actual %d", count)
 		}
 		download.Close()
 		time.Sleep(3 * time.Minute)
-		if count := countLinks(); count != 0 {
+		if count := s.countLinks(); count != 0 {
 			t.Errorf("expected no link, actual %d", count)
 		}
 	})
