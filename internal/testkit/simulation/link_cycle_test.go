@@ -74,8 +74,9 @@ func (s *linkScript) rebuildEntryFromHead(m *machine, index layout.DiskIndex, en
 func TestMoveFindsSourcesBehindACycleOfLinks(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	for _, rebuiltDiskCount := range []int{1, 4} {
-		t.Run(fmt.Sprint(rebuiltDiskCount), func(t *testing.T) {
+	// A replaced drive has only the reverse link. Without a replacement, every disk has both links.
+	for _, replacesDrive := range []bool{true, false} {
+		t.Run(fmt.Sprint("replacesDrive=", replacesDrive), func(t *testing.T) {
 			runMoveScript(t, newLinkScenario(), func(move *moveScript) {
 				s := newLinkScript(move.script, true)
 				id := s.putVersion(linkedKey, s.content)
@@ -88,7 +89,16 @@ func TestMoveFindsSourcesBehindACycleOfLinks(t *testing.T) {
 				entryKey := record.GetEntryKey(key, id)
 				entry, err := s.getObjects().ReadRecord(s.ctx, set, entryKey)
 				s.requireNoError(err)
-				for index := range layout.DiskIndex(rebuiltDiskCount) {
+				rebuiltDisks := s.layout.AllDisks()
+				if replacesDrive {
+					rebuiltDisks = layout.DiskMask(0).With(0)
+					replaced := s.machines[s.layout.GetNode(layout.DiskID{Set: set})]
+					s.crash(replaced)
+					s.emptyDisks(replaced)
+					s.start(replaced)
+					s.waitUntilReady(replaced)
+				}
+				for index := range rebuiltDisks.All() {
 					node := s.layout.GetNode(layout.DiskID{Set: set, Index: index})
 					s.rebuildEntryFromHead(s.machines[node], index, diskapi.Change{Key: entryKey, Record: entry.Record})
 				}

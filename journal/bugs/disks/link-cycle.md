@@ -8,7 +8,7 @@ The test process died of a stack overflow in `checkPayload`, which alternated be
 
 ## Cause
 
-The check of a dropped payload followed its links recursively, and assumed that they form no cycle. Which sequence of writes had closed the cycle in that schedule was not traced.
+The check of a dropped payload followed its links recursively, and assumed that they form no cycle. Which sequence of writes had closed the cycle in that schedule was not traced; [a rebuild of twins can](../growth/records-1.md).
 
 ## Fix
 

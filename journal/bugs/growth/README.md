@@ -47,3 +47,4 @@
 | [versions-9](versions-9.md) | a partial partition stopped a set's lifecycle scans |
 | [faults-3](faults-3.md) | one slow drive kept the other disks of its set from becoming healthy |
 | [backlogs-1](backlogs-1.md) | after drive replacements, all gateways kept their limits low |
+| [records-1](records-1.md) | a cycle of links hid the old disks' intact shards |

@@ -47,6 +47,7 @@ Inline payloads need no rule: their copy is decoded from verified shards and enc
 
 A promoted version is a head and a hidden entry with the same files, and [was written twice](../../bugs/disks/shards-4.md). Deleting the entry would remove the cause. But a page of versions reads heads and entries at different times, and relies on the entry, so no delay is provably long enough. The second twin therefore links the files of the first.
 It first verifies them with its own header: checksums are bound to the segment's seed, so that proves both that they are the same bytes and that they are intact. Linking first and verifying afterwards was rejected: after a crash in between, the retry would overwrite the twin's inode.
+That link can reverse the true one, so [links can form a cycle](../../bugs/growth/records-1.md), and a file can have several sources.
 
 ## Measurements
 
