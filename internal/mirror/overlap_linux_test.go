@@ -156,6 +156,8 @@ func TestEqualPreciseTimesShowAnOverlapInOneBranchOfAUnion(t *testing.T) {
 		changeTime := unix.NsecToTimespec(time.Now().Add(-time.Hour).Truncate(time.Second).UnixNano() + 1)
 		f.options.Deletes, f.options.System = true, remoteSystem{faultySystem{frozenTimes{f.options.System, changeTime}, func(string, string) error { return nil }}}
 		f.expectFailure("appear to overlap")
+		f.requireSuccess(os.Link(f.destination.path+"/inner/a", f.TempDir()+"/link"))
+		f.expectFailure("appear to overlap")
 	})
 }
 

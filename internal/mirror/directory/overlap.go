@@ -185,7 +185,7 @@ func (d *Directory) CheckNotPeerFile(name string) error {
 		other, isOtherFound := statFile(d.Peer, suffix)
 		isSameChange := own.Ctim == other.Ctim || lacksChangeTime(d, &own) || lacksChangeTime(d.Peer, &other)
 		// No copy has the change time of its original. That needs no entries, of which one branch of a union has only some.
-		isSameFile := own.Nlink <= 1 && own.Ctim == other.Ctim && (own.Mtim.Nano()%int64(time.Millisecond) != 0 || own.Ctim != own.Mtim)
+		isSameFile := own.Ctim == other.Ctim && (own.Mtim.Nano()%int64(time.Millisecond) != 0 || own.Ctim != own.Mtim)
 		top := strings.TrimSuffix(name, suffix)
 		if isOtherFound && own.Size == other.Size && own.Mtim == other.Mtim && (isSameFile || isSameChange && d.hasEntriesOfPeer(top)) {
 			return fmt.Errorf("nothing is deleted, because the source and the destination appear to overlap: %s has files with the sizes and times of those in %s; "+

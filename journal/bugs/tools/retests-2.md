@@ -6,8 +6,8 @@
 
 **Cause.** The second fix had replaced the evidence of equal change times by that of common entries, and a branch has only some of the pool's entries.
 
-**Fix.** Either evidence refuses the deletes.
+**Fix.** Either evidence refuses the deletes. I first kept the earlier exception for files with several links, and the next tester lost the same files through it (closings-1), so it is gone.
 
-**Still open.** The entries also refuse a mirror in which two directories have moved up, if a side has no change times (retests-3). That refusal stays, because dropping it brings back a loss (rechecks-8). The state knows which files a job has copied itself, and could tell the two apart.
+**Still open.** The entries also refuse a mirror in which two directories have moved up, if a side has no change times (retests-3), and equal times one that `cp -a` has seeded on such a mount (closings-2). Those refusals stay, because dropping them brings back a loss. The state knows which files a job has copied itself, and could tell the two apart.
 
 **Test:** `TestEqualPreciseTimesShowAnOverlapInOneBranchOfAUnion`.
