@@ -233,8 +233,9 @@ class Benchmark:
         report, log = writer_output.result()
         if not report:
             sys.exit(f"the writer failed: {log}")
-        writes = json.loads(report)["results"][0]["summary"]
-        figures = {name: round(writes.get(name, 0), 2) for name in ("offered_writes", "acknowledged_percent", "write_p99_ms", "violations")}
+        writes = json.loads(report)["results"][0]
+        figures = {name: round(writes["summary"].get(name, 0), 2) for name in ("offered_writes", "acknowledged_percent", "write_p99_ms", "violations")}
+        figures["write_failures"] = writes.get("write_failures", {})
         return jobs, figures | {"writes_outlast_jobs": outlasts_jobs, "peak_tmpdir_mib": used_bytes.result() // MEBIBYTE}
 
 

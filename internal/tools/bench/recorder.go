@@ -105,6 +105,24 @@ func (r *recorder) recordWrite(scheduled time.Time, last s3client.Attempt) {
 	})
 }
 
+// recordWriteFailure counts an offered write that was not acknowledged.
+func (r *recorder) recordWriteFailure(cause string) {
+	r.update(func(result *Result) {
+		if _, isKnown := result.WriteFailures[cause]; !isKnown && len(result.WriteFailures) >= maxFailureCauses {
+			cause = "other causes"
+		}
+		result.WriteFailures = addCounts(result.WriteFailures, map[string]int{cause: 1})
+	})
+}
+
+// getFailureCause returns the text of the innermost error, which omits the request's key and endpoint.
+func getFailureCause(err error) string {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err.Error()
+}
+
 func (r *recorder) recordFailure(failed s3client.Attempt) {
 	r.update(func(result *Result) {
 		result.ErrorCount++

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -169,6 +170,9 @@ func (r *Result) writeRemarks(output io.Writer) {
 	}
 	if len(failed) > maxErrorExamples {
 		fmt.Fprintf(output, "%s: errors at %d more endpoints\n", r.Name, len(failed)-maxErrorExamples)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.WriteFailures)) {
+		fmt.Fprintf(output, "%s: %d writes were not acknowledged: %s\n", r.Name, r.WriteFailures[cause], cause)
 	}
 	for _, violation := range r.ViolationExamples {
 		fmt.Fprintf(output, "%s: VIOLATION %v\n", r.Name, violation)

@@ -10,6 +10,8 @@ const (
 	// minAcknowledgedShare is the share of offered writes that a valid run needs.
 	minAcknowledgedShare = 0.99
 	maxViolationExamples = 10
+	// maxFailureCauses bounds the causes that one client tells apart, because a store's messages may name the request.
+	maxFailureCauses = 20
 	// maxStartDifference bounds the length of a merged series.
 	maxStartDifference = 24 * time.Hour
 )
@@ -45,6 +47,8 @@ type Result struct {
 	// WriteLatency covers acknowledged background writes, from their scheduled time.
 	WriteLatency      Histogram `json:"write_latency,omitzero"`
 	OfferedWriteCount int       `json:"offered_writes,omitzero"`
+	// WriteFailures counts the offered writes that were not acknowledged, by cause.
+	WriteFailures map[string]int `json:"write_failures,omitempty"`
 
 	Import ImportOutcomes `json:"import,omitzero"`
 
@@ -150,6 +154,7 @@ func (r *Result) merge(other *Result) error {
 	r.Proxies = append(r.Proxies, other.Proxies...)
 	r.WriteLatency.Merge(&other.WriteLatency)
 	r.OfferedWriteCount += other.OfferedWriteCount
+	r.WriteFailures = addCounts(r.WriteFailures, other.WriteFailures)
 	r.Import.merge(&other.Import)
 	r.FreshnessCheckCount += other.FreshnessCheckCount
 	r.Violations = addCounts(r.Violations, other.Violations)

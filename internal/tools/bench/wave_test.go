@@ -169,6 +169,13 @@ func TestRefusedWritesInvalidateTheRun(t *testing.T) {
 	if err := result.Validate(); err == nil || result.CountViolations() > 0 || !strings.Contains(err.Error(), "acknowledged") {
 		t.Fatalf("expected too few acknowledged writes and no violation, actual %v", err)
 	}
+	expectedCount := result.OfferedWriteCount - result.WriteLatency.Count
+	for cause, count := range result.WriteFailures {
+		if strings.HasPrefix(cause, "HTTP 503 SlowDown") && count == expectedCount {
+			return
+		}
+	}
+	t.Fatalf("expected %d write failures with the cause SlowDown, actual %v", expectedCount, result.WriteFailures)
 }
 
 func TestSeveralClientsLoadListAndMerge(t *testing.T) {

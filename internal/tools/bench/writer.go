@@ -127,9 +127,12 @@ func (w *writer) start(ctx context.Context, startTime time.Time) (stop func()) {
 					defer func() { <-slots }()
 					if last := w.performWrite(ctx, index); last.Err == nil {
 						w.recorder.recordWrite(scheduled, last)
+					} else {
+						w.recorder.recordWriteFailure(getFailureCause(last.Err))
 					}
 				})
 			default:
+				w.recorder.recordWriteFailure(fmt.Sprintf("not sent, because %d writes were in flight", maxWritesInFlight))
 			}
 		}
 	})
