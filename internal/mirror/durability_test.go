@@ -47,23 +47,28 @@ func TestOverwriteThroughAMemoryMappingIsCopied(t *testing.T) {
 				t.Skip(err)
 			}
 			t.Cleanup(func() { _ = os.RemoveAll(path) })
-			runInDirection(t, up, func(f *fixture) {
-				f.source.path, f.options.System = path, flushingSystem{f.options.System}
-				f.source.write(contents{"a": "0000"})
-				file, err := os.OpenFile(path+"/a", os.O_RDWR, 0)
-				f.requireSuccess(err)
-				mapping, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-				f.requireSuccess(errors.Join(err, file.Close()))
-				for _, content := range []string{"1111", "2222"} {
-					copy(mapping, content)
-					f.sync()
-					f.destination.expect(contents{"a": content})
-					f.waitForKernelClockTick()
-				}
-				f.requireSuccess(unix.Munmap(mapping))
-			})
+			checkMappedOverwrite(t, path)
 		})
 	}
+}
+
+// checkMappedOverwrite syncs from the empty directory path.
+func checkMappedOverwrite(t *testing.T, path string) {
+	runInDirection(t, up, func(f *fixture) {
+		f.source.path, f.options.System = path, flushingSystem{f.options.System}
+		f.source.write(contents{"a": "0000"})
+		file, err := os.OpenFile(path+"/a", os.O_RDWR, 0)
+		f.requireSuccess(err)
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		f.requireSuccess(errors.Join(err, file.Close()))
+		for _, content := range []string{"1111", "2222"} {
+			copy(mapping, content)
+			f.sync()
+			f.destination.expect(contents{"a": content})
+			f.waitForKernelClockTick()
+		}
+		f.requireSuccess(unix.Munmap(mapping))
+	})
 }
 
 // waitForKernelClockTick gives the next write another change time, which the fake clock cannot.
@@ -200,7 +205,7 @@ func TestStatus200WithoutAWriteIsNoCopy(t *testing.T) {
 // fatSystem has no change times.
 type fatSystem struct{ frozenTimes }
 
-func (fatSystem) MayLackChangeTimes(int) bool { return true }
+func (fatSystem) FlushWrites(int) bool { return false }
 
 func TestOverwriteThatKeepsTheTimeIsCopiedWithoutChangeTimes(t *testing.T) {
 	runInDirection(t, up, func(f *fixture) {

@@ -56,8 +56,6 @@ type Directory struct {
 	syncsEachFile bool
 	// keepsMarkers is set by Prepare.
 	keepsMarkers bool
-	// changeTimeDevice is the last device on which a listing has found a change time that is not the modification time.
-	changeTimeDevice atomic.Uint64
 	// probeName is unique to this run, and starts the name of each probe for an overlap. No listing has those.
 	probeName string
 	// mounts are opened once, by the first listing of Peer.

@@ -156,10 +156,6 @@ func (d *Directory) ReadStart(name string, buffer []byte) error {
 // settleFile reports whether every write that a read from now on may miss gives the file another ETag. A recent change
 // may be a write in progress, for which FlushWrites would wait, or which it cannot detect, as with direct I/O.
 func (d *Directory) settleFile(descriptor int, stat *unix.Stat_t) bool {
-	// Without a change time, an overwrite that restores the modification time leaves no trace.
-	if stat.Ctim == stat.Mtim && d.changeTimeDevice.Load() != getDevice(stat) && d.system.MayLackChangeTimes(descriptor) {
-		return false
-	}
 	writeDuration := time.Duration(min(stat.Size, maxWriteBytes)) * time.Second / minWriteBytesPerSecond
 	return time.Since(time.Unix(stat.Ctim.Unix())) > clockTolerance+writeDuration && d.system.FlushWrites(descriptor)
 }

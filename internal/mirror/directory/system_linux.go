@@ -7,9 +7,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const zfsMagic = 0x2fc12fc1
+const (
+	zfsMagic    = 0x2fc12fc1
+	lustreMagic = 0x0bd00bd0
+	gpfsMagic   = 0x47504653
+)
 
 var localTypes = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, zfsMagic}
+
+// writebackTypes keep change times, and write-protect a mapped page when they write it back, so that the next store sets them.
+// tmpfs has no writeback. The type of an overlay or of FUSE does not tell which file system has the pages.
+var writebackTypes = []uint32{
+	unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsMagic, unix.F2FS_SUPER_MAGIC,
+	unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic,
+}
 
 func (kernel) SyncAll(descriptor int) error {
 	return retryInterrupted(func() error { return unix.Syncfs(descriptor) })
@@ -31,11 +42,11 @@ func (k kernel) FlushWrites(descriptor int) bool {
 	_, _ = unix.Seek(descriptor, 0, unix.SEEK_DATA)
 	// A store to a mapped page sets the times only if the page is write-protected, which its writeback causes.
 	switch fileSystemType := getFileSystemType(descriptor); {
-	case fileSystemType == unix.TMPFS_MAGIC || fileSystemType == unix.RAMFS_MAGIC: // They have no writeback.
+	case !slices.Contains(writebackTypes, fileSystemType):
 		return false
 	case slices.Contains(localTypes, fileSystemType): // Unlike an fsync, this sends no cache flush to the drive.
 		return retryInterrupted(func() error { return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) }) == nil
-	default: // A stacked file system passes only an fsync to the file that has the pages.
+	default: // A network file system may send its pages only for an fsync.
 		return ignoreUnsupportedSync(k.SyncFile(descriptor)) == nil
 	}
 }

@@ -212,9 +212,6 @@ func (w *walk) statEntries(batch *statBatch) {
 			entry.Size, text = storage.SizeOfUnreadable, append(text, w.wrapError("stat", batch.parentName+base, err).Error()...)
 		case hasType(&stat, unix.S_IFREG):
 			entry.Size, entry.ModifiedMillis, text = stat.Size, getModifiedMillis(&stat), appendETag(text, &stat)
-			if device := getDevice(&stat); stat.Ctim != stat.Mtim && w.changeTimeDevice.Load() != device {
-				w.changeTimeDevice.Store(device)
-			}
 		case hasType(&stat, unix.S_IFLNK):
 			// A final slash follows the link. A target that cannot be examined may be a directory.
 			if err := w.system.Stat(batch.parent, base+"/", &stat); !isMissing(err) {
