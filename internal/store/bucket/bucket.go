@@ -47,14 +47,23 @@ const (
 	stateDeleted state = iota
 	stateActive
 	stateDeleting
-	// stateEnabling precedes the first versioned generation.
+	// stateEnabling precedes the first versioned generation. It has two unversioned generations: Generation for writes, which is
+	// fenced first, and the next one for reads. Nothing commits under that one.
 	stateEnabling
 )
 
 // CheckFence takes the highest diskapi.State.BucketFence in the replies of a quorum. It returns an error
 // that wraps diskapi.ErrBucketFenced if b may be stale, which makes Store.WithBucket retry.
 func (b Bucket) CheckFence(fence uint64) error {
-	return diskapi.CheckFence(b.Generation, fence)
+	return diskapi.CheckFence(b.GetReadView().Generation, fence)
+}
+
+// GetReadView returns b with the generation whose fence ends its reads. No write may carry that generation.
+func (b Bucket) GetReadView() Bucket {
+	if b.state == stateEnabling {
+		b.Generation, b.state = b.Generation+1, stateActive
+	}
+	return b
 }
 
 // Query selects a page of buckets. After is exclusive. A Limit of zero means all.

@@ -62,14 +62,17 @@ func (s *Store) DeleteUnlessProtected(ctx context.Context, name string, refusal 
 	return fmt.Errorf("%w: the deletion of bucket %q was aborted %d times", ErrConflict, name, maxAttemptCount)
 }
 
+// withState ends an enabling in the generation of its reads, so that every later fence covers them.
 func (b Bucket) withState(next state) Bucket {
+	b = b.GetReadView()
 	b.state = next
 	return b
 }
 
 func (b Bucket) reactivate() Bucket {
+	b = b.withState(stateActive)
 	b.Generation++
-	return b.withState(stateActive)
+	return b
 }
 
 // finishDeletion reports whether this call has deleted the bucket.

@@ -5,14 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/cluster/liveness"
-	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
 	"shardwalk/internal/replication/quorum"
 	"shardwalk/internal/system/timing"
@@ -21,6 +19,17 @@ import (
 // versioningLead bounds the distance of the enabling time, which is the end of the next second. An overwrite may have
 // raised an object's time that far.
 const versioningLead = 2 * time.Second
+
+// fencedSettlementTimeout bounds the settlement for which the bucket's writes wait. It covers two syncs of a very slow disk.
+const fencedSettlementTimeout = 10 * time.Second
+
+// Settler decides the failed writes of a set. heal.Service implements it.
+type Settler interface {
+	// SettleSet returns once every commit that a disk of set has accepted is on a quorum, or can never win.
+	SettleSet(ctx context.Context, set layout.SetIndex) error
+	// HasPrepares is false only if a quorum of set has no uncommitted write of a key with prefix.
+	HasPrepares(ctx context.Context, set layout.SetIndex, prefix record.Key) (bool, error)
+}
 
 // GetVersioningMillis returns the enabling time, up to which an object's time shows as the version "null", or zero for
 // an unversioned bucket. Unlike the other settings, it is the same throughout a generation.
@@ -45,9 +54,8 @@ func (b Bucket) listRecordBuckets() []record.BucketID {
 
 // EnableVersioning enables versioning, which cannot be undone. It aborts a deletion in progress.
 //
-// The unversioned generation is fenced in every set before the versioned one is decided, so no write that keeps no
-// history commits after one that does. The bucket's requests wait in between, as they do during a deletion.
-// It succeeds only once the failed writes of that generation are decided, also if an earlier call has enabled versioning.
+// The unversioned generation is fenced in every set, and its failed writes are decided, before the versioned one is. So no
+// write that keeps no history takes effect after any request has seen the bucket versioned. The bucket's writes wait in between.
 func (s *Store) EnableVersioning(ctx context.Context, name string, readClock func(context.Context) (time.Time, error)) error {
 	if err := registerChange(ctx, s.newClientCheck(name)); err != nil {
 		return err
@@ -63,13 +71,12 @@ func (s *Store) EnableVersioning(ctx context.Context, name string, readClock fun
 			err = s.abortTransition(ctx, latest)
 		case stateActive:
 			if latest.bucket.IsVersioned() {
-				if err = s.settleWrites(ctx, latest.bucket); err == nil && time.Now().Before(enabledTime) && !timing.Sleep(ctx, time.Until(enabledTime)) {
+				if time.Now().Before(enabledTime) && !timing.Sleep(ctx, time.Until(enabledTime)) {
 					return ctx.Err()
 				}
-				return err
-			} else if err = s.confirmIncarnationNow(ctx, latest.bucket); err == nil {
-				_, _, err = s.swapUnlessRecovered(ctx, latest, latest.bucket.withState(stateEnabling))
+				return nil
 			}
+			err = s.beginEnabling(ctx, latest)
 		default:
 			if err = s.finishEnabling(ctx, latest, readClock); err != nil {
 				err = errors.Join(err, s.abortTransition(context.WithoutCancel(ctx), latest))
@@ -83,9 +90,31 @@ func (s *Store) EnableVersioning(ctx context.Context, name string, readClock fun
 	return fmt.Errorf("%w: bucket %q changed %d times while its versioning was enabled", ErrConflict, name, maxSettingAttemptCount)
 }
 
+// beginEnabling proposes stateEnabling. Its settlement is not needed for safety: it waits for absent disks and backlogs while
+// the bucket still takes writes, so that the settlement behind the fence is short.
+func (s *Store) beginEnabling(ctx context.Context, active slot) error {
+	if err := s.settleWrites(ctx, active.bucket); err != nil {
+		return err
+	}
+	if err := s.confirmIncarnationNow(ctx, active.bucket); err != nil {
+		return err
+	}
+	_, _, err := s.swapUnlessRecovered(ctx, active, active.bucket.withState(stateEnabling))
+	return err
+}
+
 // finishEnabling proposes the versioned generation. Its enabling time is within versioningLead of the return.
 func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock func(context.Context) (time.Time, error)) error {
 	if err := s.writeFences(ctx, enabling.bucket, nil); err != nil {
+		return err
+	}
+	settlementContext, cancel := context.WithTimeout(ctx, fencedSettlementTimeout)
+	defer cancel()
+	if err := s.settleWrites(settlementContext, enabling.bucket); err != nil {
+		return err
+	}
+	// No read that treats the bucket as unversioned passes this fence.
+	if err := s.writeFences(ctx, enabling.bucket.GetReadView(), nil); err != nil {
 		return err
 	}
 	// The enabling counts as beginning now, after every write that has the version "null" (ConfirmVersioning).
@@ -105,7 +134,7 @@ func (s *Store) finishEnabling(ctx context.Context, enabling slot, readClock fun
 // settleWrites decides the failed writes of the fenced generations of current. A fence refuses only commits: a write that a
 // few disks have stored would still spread, and replace the version "null" without a history.
 func (s *Store) settleWrites(ctx context.Context, current Bucket) error {
-	if s.SettleSet == nil {
+	if s.Settler == nil {
 		return nil
 	}
 	_, err := quorum.FollowMoves(ctx, s.client.Layout, s.client.Transport, func(placement *layout.Placement) (struct{}, error) {
@@ -115,7 +144,7 @@ func (s *Store) settleWrites(ctx context.Context, current Bucket) error {
 				if isNeeded, err := s.needsSettlement(ctx, current.ID, set.ID); err != nil || !isNeeded {
 					return err
 				}
-				return s.SettleSet(ctx, set.ID)
+				return s.Settler.SettleSet(ctx, set.ID)
 			})
 		}
 		return struct{}{}, tasks.Wait()
@@ -123,18 +152,17 @@ func (s *Store) settleWrites(ctx context.Context, current Bucket) error {
 	return err
 }
 
-// needsSettlement is false if set has no object of the bucket, or if a purge has synced its disks since the bucket's last fence.
+// needsSettlement is false if no object of the bucket exists in set, or can appear there. A failed DELETE then changes nothing.
+//
+// A quorum has prepared each write that any disk has committed, and a disk keeps that prepare until it has the record or a
+// clean-up has decided the write. So the first call finds the prepare, or the scan after it finds the record.
 func (s *Store) needsSettlement(ctx context.Context, id record.BucketID, set layout.SetIndex) (bool, error) {
-	objects, fences := record.NewKey(record.SpaceObject, id, ""), record.NewKey(record.SpaceFence, id, "")
+	objects := record.NewKey(record.SpaceObject, id, "")
+	if hasPrepares, err := s.Settler.HasPrepares(ctx, set, objects); hasPrepares || err != nil {
+		return hasPrepares, err
+	}
 	found, err := s.walker.ScanSet(ctx, set, objects, record.PrefixEnd(objects), 1)
-	if err != nil || len(found.Entries) == 0 {
-		return false, err
-	}
-	if found, err = s.walker.ScanSet(ctx, set, fences, record.PrefixEnd(fences), math.MaxInt); err != nil || len(found.Entries) == 0 {
-		return false, err
-	}
-	last, err := s.client.Read(ctx, set, found.Entries[len(found.Entries)-1].Key, diskapi.DetailRecord)
-	return err == nil && last.Floor < last.Record.Version.Counter, err
+	return err == nil && len(found.Entries) != 0, err
 }
 
 func (s *Store) newVersioningCheck(name string) quorum.ClientCheck {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"shardwalk/internal/cluster/layout"
@@ -32,15 +33,36 @@ func (s *Service) SettleSet(ctx context.Context, set layout.SetIndex) error {
 		if err != nil && ctx.Err() == nil {
 			err = s.decideFailedWrites(ctx, set, mayRetire) // Only this node may reach every disk.
 		}
-		switch {
-		case err == nil:
+		if err == nil {
 			return nil
-		case !s.options.Layout.GetPlacement().IsServing(set):
-			return fmt.Errorf("%w: set %d was replaced", diskapi.ErrMoving, set)
-		case !timing.Sleep(ctx, drainPollInterval):
-			return fmt.Errorf("%w: the failed writes of set %d are undecided: %v", quorum.ErrNoQuorum, set, err)
+		} else if !s.options.Layout.GetPlacement().IsServing(set) || !timing.Sleep(ctx, drainPollInterval) {
+			return s.wrapSettlementError(set, err)
 		}
 	}
+}
+
+// HasPrepares is false only if no disk of some quorum of set has an uncommitted write of a key with prefix.
+func (s *Service) HasPrepares(ctx context.Context, set layout.SetIndex, prefix record.Key) (bool, error) {
+	client := s.newSetClient(set)
+	listed, err := setCall[diskapi.OrphansRequest, diskapi.OrphanMarksReply]{
+		operation: "list prepares", method: diskapi.ListOrphans, disks: client.layout.AllDisks(), required: client.layout.Quorum(),
+		build: func(id layout.DiskID) *diskapi.OrphansRequest {
+			return &diskapi.OrphansRequest{Disk: id, Limit: maxPrepareCount}
+		},
+	}.run(ctx, client)
+	if err != nil {
+		return false, s.wrapSettlementError(set, err)
+	}
+	return listed.selectDisks(func(reply *diskapi.OrphanMarksReply) bool {
+		return reply.HasMore || slices.ContainsFunc(reply.Marks, func(mark diskapi.OrphanMark) bool { return strings.HasPrefix(string(mark.Key), string(prefix)) })
+	}) != 0, nil
+}
+
+func (s *Service) wrapSettlementError(set layout.SetIndex, cause error) error {
+	if !s.options.Layout.GetPlacement().IsServing(set) {
+		return fmt.Errorf("%w: set %d was replaced", diskapi.ErrMoving, set)
+	}
+	return fmt.Errorf("%w: the failed writes of set %d are undecided: %v", quorum.ErrNoQuorum, set, cause)
 }
 
 // requestSettlement calls one of the set's nodes that respond. They take turns, because the work needs one that reaches every disk.

@@ -49,6 +49,7 @@ var _ = registerMutations([]mutation{
 	}},
 	{"enabling fences no generation", "TestUnversionedCommitDoesNotFollowTheEnabling", []sourceEdit{
 		{"store/bucket/versioning.go", "s.writeFences(ctx, enabling.bucket, nil)", "error(nil)"},
+		{"store/bucket/versioning.go", "s.writeFences(ctx, enabling.bucket.GetReadView(), nil)", "error(nil)"},
 	}},
 	{"a promotion takes no repair space", "TestFullClusterCanBeEmptiedOfVersions", []sourceEdit{
 		{"replication/quorum/write.go", "w.target.IsReproposal() || w.target.IsRemoval", "w.target.IsReproposal()"},
