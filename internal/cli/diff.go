@@ -28,12 +28,13 @@ is the one that NEW was listed with. A side whose pass is exact counts as of the
 
 --added, --changed and --deleted write lists for "rclone --files-from". They may name the same
 file. Existing lists are removed first, so none remains after a failure. For two listings of one
-bucket, --changed also lists keys that were written again with the same content, or that were
-written less than 30 s before OLD began.
+bucket, --changed also lists keys that were written again with the same content, that were
+written less than 30 s before OLD began, or whose newest version was removed since then.
 
 Nothing is printed or written before the comparison is complete. It fails if a key that NEW lacks
 may still exist, because NEW is truncated, filtered, of a narrower prefix, or has no scope record.
-If OLD has no scope record, deletions need as many objects that are unchanged in NEW.`,
+If OLD has no scope record, deletions need as many objects that are unchanged in NEW. It also
+fails if OLD is known to have lost the keys that changed during its pass.`,
 		Args: cobra.ExactArgs(2),
 	}
 	flags := command.Flags()
@@ -42,7 +43,7 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 	flags.StringSliceVar(&olderConnection.endpoints, "old-endpoints", nil, "endpoints of OLD, if it is on another store")
 	flags.StringVar(&olderConnection.profile, "old-profile", "", "AWS profile of OLD, with its endpoint, if it is on another store")
 	flags.BoolVar(&options.ComparesTimes, "times", false, "a key has also changed if its modification time has; for two listings of one bucket")
-	flags.BoolVar(&options.AssumesComplete, "assume-complete", false, "report deletions although NEW is a manifest without a scope record, such as one of 0.2.0")
+	flags.BoolVar(&options.AssumesComplete, "assume-complete", false, "report deletions although NEW is a manifest without a scope record, such as one of 0.2.0, and accept an OLD that has lost the changes of its pass")
 	flags.BoolVar(&options.AllowsOtherLocation, "allow-other-location", false, "report deletions although a manifest is or may be of another bucket, or NEW is another location and has no keys")
 	flags.StringVar(&prefix, "prefix", "", "for two manifests: compare only the keys under this prefix, and print them relative to it (default the recorded prefix)")
 	output.register(command)
@@ -92,6 +93,16 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 		if err := inventory.Diff(command.Context(), listings[0], listings[1], options, output.writeChange); err != nil {
 			return err
 		}
+		// The previous comparison has reported those changes, so this one would miss the deletion of a key that they created.
+		if !isLocation(arguments[0]) && !options.AssumesComplete {
+			newerPath := arguments[1]
+			if hasLocation {
+				newerPath = ""
+			}
+			if err := manifests[0].CheckChanges(newerPath); err != nil {
+				return fmt.Errorf("%w, or pass --assume-complete to compare its rows alone", err)
+			}
+		}
 		// OLD's record is stale after "mv current.csv previous.csv", and a key that OLD lacks is never reported as deleted.
 		if err := listings[0].GetScopeError(); err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
@@ -103,6 +114,9 @@ If OLD has no scope record, deletions need as many objects that are unchanged in
 		}
 		if directory := inventory.GetRecordedDirectory(listings[0], listings[1]); options.UsesRecordedPrefix && directory != "" {
 			fmt.Fprintf(command.ErrOrStderr(), "note: the keys are relative to %q\n", directory)
+		}
+		if reason := listings[1].GetPassEnd().ExplainUnknownRemovals(); reason != "" && options.ReportsRewrites {
+			fmt.Fprintln(command.ErrOrStderr(), "warning: --changed may lack a key that has an older version again:", reason)
 		}
 		if end := listings[1].GetPassEnd(); !end.IsExact {
 			fmt.Fprintf(command.ErrOrStderr(), "note: NEW is not exact, so it can lack an object that was renamed during its pass: %s\n", end.Reason)

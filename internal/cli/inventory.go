@@ -179,6 +179,7 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 				format = inventory.Parquet
 			}
 			source.Filter, source.TracksChanges, source.AppliesChanges = filter, scopePath != "", appliesChanges
+			source.ListsRemovedVersions = format != inventory.Arrow // Only diff uses them.
 			if listsVersions {
 				return writeVersionList(command, source, format, path)
 			}
@@ -206,7 +207,7 @@ says whether the pass is exact, and then has the keys that changed during it.`,
 			if path != "" {
 				fmt.Fprintf(command.ErrOrStderr(), "wrote %s objects to %s in %.1f s; it reflects all writes before %s\n%s\n",
 					humanize.Comma(int64(position.ObjectCount)), path, time.Since(start).Seconds(), position.StartedAt.Format(time.RFC3339), formatPassEnd(source.GetPassEnd()))
-			} else if (source.TracksChanges || source.AppliesChanges) && !source.GetPassEnd().IsExact {
+			} else if (source.TracksChanges || source.AppliesChanges) && (!source.GetPassEnd().IsExact || source.GetPassEnd().UndecidedCount > 0) {
 				fmt.Fprintln(command.ErrOrStderr(), formatPassEnd(source.GetPassEnd()))
 			}
 			if scopePath == "" {
@@ -250,5 +251,9 @@ func formatPassEnd(end *inventory.PassEnd) string {
 	if !end.IsExact {
 		return "the pass is not exact: " + end.Reason
 	}
-	return fmt.Sprintf("the pass is exact, and its scope record has the %s keys that changed during it", humanize.Comma(int64(end.ChangeCount)))
+	summary := fmt.Sprintf("the pass is exact, and its scope record has the %s keys that changed during it", humanize.Comma(int64(end.ChangeCount)))
+	if end.UndecidedCount > 0 {
+		summary += fmt.Sprintf("; %s of them were still being written at its end, and are undecided", humanize.Comma(int64(end.UndecidedCount)))
+	}
+	return summary
 }

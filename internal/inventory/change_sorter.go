@@ -53,6 +53,8 @@ func (s *changeSorter) addChanges(changes []blockapi.Change, deletion KeyChange)
 			entry := Entry{change.Key, record.AppendETag(nil, &encoded.ETag, encoded.PartCount), encoded.Size, truncateToSecond(encoded.ModifiedMillis)}
 			if s.filter.selectsEntry(&entry) {
 				change.Entry, change.State = entry, KeyPresent
+			} else {
+				change.hasRejectedObject = change.IsUndecided
 			}
 		}
 		earlier, isPending := s.pending[encoded.Name]
@@ -75,7 +77,8 @@ func (c *KeyChange) mergeLater(later *KeyChange) {
 		c.ETag, c.Size, c.ModifiedMillis, c.State = append(c.ETag[:0], later.ETag...), later.Size, later.ModifiedMillis, later.State
 	}
 	// A key that was absent before and after the final instant, with no object in between, is decided.
-	c.IsUndecided = later.IsUndecided && c.State != KeyAbsent
+	c.hasRejectedObject = c.hasRejectedObject || later.hasRejectedObject
+	c.IsUndecided = later.IsUndecided && (c.State != KeyAbsent || c.hasRejectedObject)
 }
 
 func (s *changeSorter) writeRun() error {

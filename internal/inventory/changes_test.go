@@ -49,7 +49,8 @@ func TestSorterKeepsTheFinalStateOfEachKeyAcrossRuns(t *testing.T) {
 		} else if !isFinal {
 			state.State, state.Size = KeyAbsent, 0
 		}
-		state.Key, state.IsUndecided = []byte(change.Name), isFinal && state.State != KeyAbsent
+		state.hasRejectedObject = state.hasRejectedObject || isFinal && !change.IsDeleted && change.Size < 10
+		state.Key, state.IsUndecided = []byte(change.Name), isFinal && (state.State != KeyAbsent || state.hasRejectedObject)
 		expected[change.Name] = state
 	}
 	var expectedEnd, sorted, decoded PassEnd

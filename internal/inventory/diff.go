@@ -112,9 +112,11 @@ type comparison struct {
 	// rewriteRule is nil until both scopes are available.
 	rewriteRule *rewriteRule
 	// row is the name that is being reported. Its reported form omits directory.
-	row        pairRow
-	directory  []byte
-	outsideErr error
+	row pairRow
+	// revertedNames are the remaining results of listRevertedNames.
+	revertedNames []string
+	directory     []byte
+	outsideErr    error
 }
 
 // rewriteRule says which keys may have had other content between two listings, although both have the same.
@@ -122,6 +124,8 @@ type rewriteRule struct {
 	isEnabled bool
 	// An object from sinceMillis on may have been written again after the older pass, within the second of its time.
 	sinceMillis int64
+	// hasRemovedVersions is set if the record of a newer manifest names any. A Source has mayHaveChanges instead.
+	hasRemovedVersions bool
 }
 
 // newRewriteRule uses a record even if it turns out to be stale, which can only add keys to the report.
@@ -130,6 +134,7 @@ func (c *comparison) newRewriteRule() *rewriteRule {
 	rule := &rewriteRule{sinceMillis: math.MaxInt64}
 	rule.isEnabled = c.options.ReportsRewrites && older != nil && newer != nil && older.Bucket == newer.Bucket &&
 		older.isProvenEqual(newer.bucketOrigin) && c.older.GetPrefix() == c.newer.GetPrefix()
+	rule.hasRemovedVersions = rule.isEnabled && len(newer.RemovedVersions.Keys) > 0
 	if rule.isEnabled && !older.StartedAt.IsZero() {
 		rule.sinceMillis = older.StartedAt.Add(-clockTolerance).UnixMilli()
 	}
@@ -160,7 +165,7 @@ func (c *comparison) addPair(name []byte, older, newer *Entry) error {
 		return err
 	case isChanged || c.hasChangedTime(older.ModifiedMillis, newer.ModifiedMillis):
 		return c.differences.addPair(name, older, newer)
-	case c.older.mayHaveChanges() || c.newer.mayHaveChanges():
+	case c.older.mayHaveChanges() || c.newer.mayHaveChanges() || c.rewriteRule.hasRemovedVersions:
 		c.common.addEntry(name, older)
 	}
 	return nil
@@ -177,7 +182,7 @@ func Diff(ctx context.Context, older, newer Listing, options DiffOptions, report
 	defer c.common.file.Close()
 	for _, listing := range [2]Listing{older, newer} {
 		if source, isSource := listing.(*Source); isSource {
-			source.TracksChanges = true
+			source.TracksChanges, source.ListsRemovedVersions = true, options.ReportsRewrites && listing == newer
 		}
 	}
 	if err := Join(ctx, older, newer, c.addPair); err != nil {

@@ -8,6 +8,7 @@ import (
 
 // reportChanges merges the differences of the rows with the keys that changed during either pass.
 func (c *comparison) reportChanges(report func(change Change, name []byte) error) error {
+	c.revertedNames = c.listRevertedNames()
 	sides, err := c.openChanges()
 	if err != nil {
 		return err
@@ -22,6 +23,9 @@ func (c *comparison) reportChanges(report func(change Change, name []byte) error
 			if side.change != nil && (!hasName || bytes.Compare(side.getName(), name) < 0) {
 				name, hasName = side.getName(), true
 			}
+		}
+		if len(c.revertedNames) > 0 && (!hasName || c.revertedNames[0] < string(name)) {
+			name, hasName = []byte(c.revertedNames[0]), true
 		}
 		if !hasName {
 			return nil
@@ -38,6 +42,9 @@ func (c *comparison) reportChanges(report func(change Change, name []byte) error
 // openChanges returns the changes of the older and the newer listing.
 func (c *comparison) openChanges() (sides [2]*nameChanges, err error) {
 	commonErr := c.common.finishWriting()
+	if commonErr != nil && len(c.revertedNames) > 0 {
+		return sides, fmt.Errorf("compare the keys with removed versions: %w", commonErr)
+	}
 	for index, listing := range [2]Listing{c.older, c.newer} {
 		end := listing.GetPassEnd()
 		if commonErr != nil && end.ChangeCount > 0 {
@@ -66,7 +73,10 @@ func (c *comparison) consumeName(sides [2]*nameChanges) (change Change, err erro
 		}
 		listed[1] = listed[0]
 	}
-	isReplaced := false
+	isReplaced, isReverted := false, len(c.revertedNames) > 0 && c.revertedNames[0] == string(row.name)
+	if isReverted {
+		c.revertedNames = c.revertedNames[1:]
+	}
 	for index, side := range sides {
 		row.fingerprints[index] = append(row.fingerprints[index][:0], listed[index]...)
 		if side.change == nil || !bytes.Equal(side.getName(), row.name) {
@@ -92,7 +102,7 @@ func (c *comparison) consumeName(sides [2]*nameChanges) (change Change, err erro
 		change = Added
 	case len(newer) == 0:
 		change = Deleted
-	case !isReplaced && isDifferent:
+	case isReverted || !isReplaced && isDifferent:
 		change = Changed
 	case !bytes.Equal(older[:hashBytes], newer[:hashBytes]) || c.hasChangedTime(getFingerprintMillis(older), getFingerprintMillis(newer)):
 		change = Changed

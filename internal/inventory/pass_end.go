@@ -31,14 +31,16 @@ const (
 type KeyChange struct {
 	Entry
 	State KeyState
-	// IsUndecided marks a key that was written around the final instant. It is never KeyAbsent.
+	// IsUndecided marks a key that was written around the final instant. It is KeyAbsent only with hasRejectedObject.
 	IsUndecided bool
+	// hasRejectedObject means that the filter rejects an object from around that instant, which may have replaced a selected one.
+	hasRejectedObject bool
 }
 
 func (c *KeyChange) appendRecord(buffer []byte) []byte {
 	buffer = msgp.AppendBytes(msgp.AppendBytes(buffer, c.Key), c.ETag)
 	buffer = msgp.AppendInt64(msgp.AppendInt64(buffer, c.Size), c.ModifiedMillis)
-	return msgp.AppendBool(msgp.AppendByte(buffer, byte(c.State)), c.IsUndecided)
+	return msgp.AppendBool(msgp.AppendBool(msgp.AppendByte(buffer, byte(c.State)), c.IsUndecided), c.hasRejectedObject)
 }
 
 // changeReader reads the results of appendRecord.
@@ -56,7 +58,7 @@ func (r *changeReader) readChange() (*KeyChange, error) {
 	if _, err := r.input.NextType(); errors.Is(err, io.EOF) {
 		return nil, nil
 	}
-	var errs [6]error
+	var errs [7]error
 	var state byte
 	change := &r.change
 	change.Key, errs[0] = r.input.ReadBytes(change.Key)
@@ -65,6 +67,7 @@ func (r *changeReader) readChange() (*KeyChange, error) {
 	change.ModifiedMillis, errs[3] = r.input.ReadInt64()
 	state, errs[4] = r.input.ReadByte()
 	change.IsUndecided, errs[5] = r.input.ReadBool()
+	change.hasRejectedObject, errs[6] = r.input.ReadBool()
 	change.State = KeyState(state)
 	return change, errors.Join(errs[:]...)
 }
@@ -76,11 +79,14 @@ type PassEnd struct {
 	// Reason says why the pass is not exact.
 	Reason      string
 	ChangeCount int
+	// UndecidedCount counts the changes with IsUndecided.
+	UndecidedCount int
 	// StartedAt is when the pass began, in whole seconds of the store's clock if its first response had a date.
 	StartedAt time.Time
 
-	changes spool.File
-	buffer  []byte
+	removedVersions removedVersions
+	changes         spool.File
+	buffer          []byte
 	// spoolErr is the first failure to store a change.
 	spoolErr error
 	// listed is nil unless the scan has kept its blocks.
@@ -89,7 +95,9 @@ type PassEnd struct {
 
 // appendChange takes the changes in ascending order.
 func (e *PassEnd) appendChange(change *KeyChange) error {
-	e.ChangeCount++
+	if e.ChangeCount++; change.IsUndecided {
+		e.UndecidedCount++
+	}
 	e.buffer = change.appendRecord(e.buffer[:0])
 	_, err := e.changes.Write(e.buffer)
 	e.spoolErr = cmp.Or(e.spoolErr, err)
@@ -99,7 +107,7 @@ func (e *PassEnd) appendChange(change *KeyChange) error {
 // markInexact discards the changes.
 func (e *PassEnd) markInexact(reason string) {
 	e.Close()
-	e.IsExact, e.Reason, e.ChangeCount = false, reason, 0
+	e.IsExact, e.Reason, e.ChangeCount, e.UndecidedCount = false, reason, 0, 0
 }
 
 // Changes yields the keys that were written during an exact pass, in ascending order. A change is valid until the next one.

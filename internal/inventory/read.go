@@ -47,6 +47,8 @@ type ManifestFile struct {
 	// end has the changes of scope from the first entry on, and changesErr says why it lacks them.
 	end        *PassEnd
 	changesErr error
+	// keys summarizes the rows once they have been read.
+	keys keySummary
 	// unverifiedSpelling applies without a valid scope record.
 	unverifiedSpelling keySpelling
 }
@@ -118,6 +120,9 @@ func (m *ManifestFile) VisitEntries(ctx context.Context, visit func(*Entry) erro
 	}
 	if m.getScope() == nil && ambiguousKey != nil {
 		return fmt.Errorf("manifest %s has no valid scope record, and %w", m.Path, newCSVEscapeError(ambiguousKey))
+	}
+	if m.keys = keys; m.scope != nil {
+		m.end.removedVersions = m.scope.RemovedVersions
 	}
 	m.verifyPassEnd(keys)
 	return nil

@@ -35,7 +35,10 @@ func (s *Source) readPass(ctx context.Context, readBlocks func(*blockclient.Pass
 		if err := s.setOrigin(bucketOrigin{BucketID: uint64(pass.GetBucketID())}); err != nil {
 			return err
 		}
-		err = readBlocks(pass)
+		if err = readBlocks(pass); err == nil && s.TracksChanges && s.ListsRemovedVersions {
+			s.end.removedVersions = fetchRemovedVersions(ctx, pass)
+			err = ctx.Err()
+		}
 	}
 	// In a partial partition, a gateway may serve pages from its own walks although no owner can walk a block.
 	if errors.Is(err, blockclient.ErrUnsupported) || pass != nil && s3client.GetErrorCode(err) == "ServiceUnavailable" {

@@ -55,11 +55,16 @@ type scopeRecord struct {
 	bucketOrigin
 	Filter Filter `json:"filter,omitzero"`
 	keySummary
-	// The remaining fields are those of PassEnd. Records of release 0.3.2 and before lack them.
-	StartedAt   time.Time `json:"started_at,omitzero"`
-	IsExact     bool      `json:"exact"`
-	Reason      string    `json:"reason,omitempty"`
-	ChangeCount int       `json:"changed_keys,omitzero"`
+	// The next fields are those of PassEnd. Records of release 0.3.2 and before lack them.
+	StartedAt       time.Time       `json:"started_at,omitzero"`
+	IsExact         bool            `json:"exact"`
+	Reason          string          `json:"reason,omitempty"`
+	ChangeCount     int             `json:"changed_keys,omitzero"`
+	RemovedVersions removedVersions `json:"removed_versions,omitzero"`
+	// AreChangesApplied means that the rows have the changes already, and are complete without them.
+	AreChangesApplied bool `json:"applied,omitzero"`
+	// Replaced summarizes the rows of the scope file that this one has replaced, if that had changes. They may still be in use.
+	Replaced keySummary `json:"replaced,omitzero"`
 }
 
 // encodeScopeRecord returns the record of the latest scan, without its changes.
@@ -67,7 +72,8 @@ func (s *Source) encodeScopeRecord(keys keySummary) ([]byte, error) {
 	if s.end.ChangeCount == 0 {
 		keys.ETagDigest = 0 // A resumed manifest may lack that of its first part.
 	}
-	return json.Marshal(scopeRecord{scopeRecordVersion, s.Location, s.origin, s.Filter, keys, s.end.StartedAt, s.end.IsExact, s.end.Reason, s.end.ChangeCount})
+	return json.Marshal(scopeRecord{scopeRecordVersion, s.Location, s.origin, s.Filter, keys, s.end.StartedAt, s.end.IsExact, s.end.Reason, s.end.ChangeCount,
+		s.end.removedVersions, s.AppliesChanges && s.end.ChangeCount > 0, s.replaced})
 }
 
 // decodeScopeRecord refuses an unknown field, which could narrow the scope. It passes the record's changes to end.

@@ -13,12 +13,15 @@ import (
 // changesMember is the array of a scope document. It has no bound, so it is streamed.
 const changesMember = "changes"
 
+// changesStart ends the first line of a document with changes.
+const changesStart = `,"` + changesMember + `":[` + "\n"
+
 // writeScopeDocument writes record, which is a JSON object, with the changes of end as its last member, one a line.
 func writeScopeDocument(output io.Writer, record []byte, end *PassEnd) error {
 	// A bufio.Writer keeps its first error for Flush.
 	buffered := bufio.NewWriter(output)
 	_, _ = buffered.Write(bytes.TrimSuffix(record, []byte("}")))
-	separator, ending := `,"`+changesMember+`":[`+"\n", "}\n"
+	separator, ending := changesStart, "}\n"
 	for change, err := range end.Changes() {
 		if err != nil {
 			return err

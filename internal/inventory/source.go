@@ -51,6 +51,8 @@ type Source struct {
 	OnProgress func(Progress)
 	// TracksChanges makes a scan follow the writes during it, for GetPassEnd.
 	TracksChanges bool
+	// ListsRemovedVersions makes a scan with TracksChanges ask for the removed versions, which DiffOptions.ReportsRewrites needs of the newer listing.
+	ListsRemovedVersions bool
 	// KeepsListedEntries keeps the blocks of an exact pass in TMPDIR until its PassEnd is closed, for NewListedCursor.
 	KeepsListedEntries bool
 	// AppliesChanges makes the scan of an exact pass deliver the objects at its final instant. It is off because the entries then
@@ -61,6 +63,8 @@ type Source struct {
 	origin    bucketOrigin
 	end       *PassEnd
 	isWatched bool
+	// replaced is scopeRecord.Replaced.
+	replaced keySummary
 	// resumed, if set, is the first part of the scan. No other origin is accepted.
 	resumed *checkpoint
 }

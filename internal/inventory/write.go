@@ -60,6 +60,7 @@ type checkpoint struct {
 func Write(ctx context.Context, source *Source, format Format, output io.Writer) (Position, error) {
 	path, isRedirected := findRedirectionTarget(output)
 	if isRedirected {
+		source.replaced, _ = readChangedSummaries(getScopePath(path))
 		_ = removeScopeFile(path)
 	}
 	// Only a scope record can pass on the changes.
@@ -148,6 +149,7 @@ func WriteFile(ctx context.Context, source *Source, format Format, path string, 
 	}
 	// The record comes first, because a job may read the manifest as soon as it appears. The rows are synced by now, so only the
 	// rename lies between the two. An earlier manifest beside the new record does not match its digests.
+	source.replaced, _ = readChangedSummaries(getScopePath(file.finalPath))
 	if err := source.writeScopeFile(file.finalPath, file.Name(), position.keySummary); err != nil {
 		return position, err
 	}

@@ -47,9 +47,11 @@ func TestRereadKeepsTheKeysThatAreWrittenAroundItsFinalInstant(t *testing.T) {
 			transport.current.Store(newHookedTransport(f.frontend, passHooks{afterFinalInstant: func() {
 				f.rename("a-first", "a-second")
 				f.remove("d0/k0000")
+				f.putBusyKeys()
 			}}))
 		}}))
 		etags, isUndecided, err := readFinalState(t, f.newSourceThrough(transport, f.frontend.endpoints[:nodeCount/2]))
+		maps.DeleteFunc(isUndecided, isBusyKey)
 		if expected := (map[string]bool{"a-first": true, "a-second": true, "d0/k0000": false}); err != nil || !maps.Equal(isUndecided, expected) {
 			t.Fatalf("expected the changed keys %v, actual %v (%v)", expected, isUndecided, err)
 		}

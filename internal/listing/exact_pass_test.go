@@ -250,9 +250,11 @@ func TestKeysThatAreWrittenAroundTheFinalInstantAreKept(t *testing.T) {
 				f.remove("d0/k0000")
 				f.remove("d1/k0001")
 				f.remove("d6/k0006")
+				f.putBusyKeys()
 			},
 		}))
 		requireNoError(t, err)
+		maps.DeleteFunc(isUndecided, isBusyKey)
 		if expected := (map[string]bool{"a-first": true, "a-second": true, "a-third": true, "d0/k0000": true, "d1/k0001": true, "d6/k0006": false}); !maps.Equal(isUndecided, expected) {
 			t.Errorf("expected the changed keys %v, actual %v", expected, isUndecided)
 		}

@@ -44,6 +44,7 @@ const (
 	OperationBlock    Operation = "block"
 	OperationChanges  Operation = "changes"
 	OperationWatch    Operation = "watch"
+	OperationRemovals Operation = "removals"
 	OperationSum      Operation = "sum"
 )
 

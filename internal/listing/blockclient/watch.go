@@ -20,6 +20,11 @@ const (
 	minUncoveredDelay    = 25 * time.Millisecond
 	// endTimeoutCount bounds the wait for the end of a watch, in attempt timeouts.
 	endTimeoutCount = 4
+	// A second read that names few keys counts as a first read, because the next may name none. With more names that is unlikely.
+	// maxFinalReadDuration keeps the repetitions far below the timeout of the end.
+	maxRepeatedNameCount = 16
+	maxFinalReadCount    = 16
+	maxFinalReadDuration = time.Second
 )
 
 var errNotCovered = errors.New("the change feed has a gap, as after the restart of several nodes, a move or a bulk import")
@@ -135,7 +140,7 @@ func (w *Watch) readBacklog(ctx context.Context) error {
 
 // findFinalInstant reads the state of every name twice. The final instant lies between the two reads.
 func (w *Watch) findFinalInstant(ctx context.Context) error {
-	for {
+	for startTime, readCount := time.Now(), 1; ; readCount++ {
 		hadUnstable := len(w.cursor.Unstable) > 0
 		if err := w.readBacklog(ctx); err != nil {
 			return err
@@ -153,14 +158,15 @@ func (w *Watch) findFinalInstant(ctx context.Context) error {
 				continue // The standby has its own unstable names.
 			}
 		}
-		if isFinal, err := w.readFinalChanges(ctx); isFinal || err != nil {
+		if isFinal, err := w.readFinalChanges(ctx, readCount < maxFinalReadCount && time.Since(startTime) < maxFinalReadDuration); isFinal || err != nil {
 			return err
 		}
 	}
 }
 
-// readFinalChanges returns false if its replies have more than the changes since the previous one.
-func (w *Watch) readFinalChanges(ctx context.Context) (isFinal bool, err error) {
+// readFinalChanges returns false if its replies have more than the changes since the previous one or, with mayRepeat, if
+// they leave a few keys undecided.
+func (w *Watch) readFinalChanges(ctx context.Context, mayRepeat bool) (isFinal bool, err error) {
 	var replies []*blockapi.WatchReply
 	errNotFinal := errors.New("the reply is partial or repeated")
 	readReply := func() error {
@@ -175,6 +181,13 @@ func (w *Watch) readFinalChanges(ctx context.Context) (isFinal bool, err error) 
 	}
 	if isFinal = err == nil; !isFinal && !errors.Is(err, errNotFinal) {
 		return false, err
+	}
+	nameCount := 0
+	for _, reply := range replies {
+		nameCount += len(reply.Changes)
+	}
+	if mayRepeat && 0 < nameCount && nameCount <= maxRepeatedNameCount {
+		isFinal = false
 	}
 	for _, reply := range replies {
 		if isFinal {

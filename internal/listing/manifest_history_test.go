@@ -1,0 +1,103 @@
+package listing_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shardwalk/internal/inventory"
+	"shardwalk/internal/s3/s3client"
+)
+
+// revertKey adds a version of key, or a delete marker, and removes it again.
+func (f *proxyFixture) revertKey(method, key string) {
+	t, client := f.cluster.t, f.cluster.nodes[0].client
+	response, err := client.Do(t.Context(), s3client.Request{Method: method, Bucket: testBucket, Key: key, Body: []byte("interim")})
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	query := map[string][]string{"versionId": {response.Header.Get("X-Amz-Version-Id")}}
+	response, err = client.Do(t.Context(), s3client.Request{Method: http.MethodDelete, Bucket: testBucket, Key: key, Query: query})
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+}
+
+func TestChangedListHasAKeyWhoseNewestVersionWasRemoved(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		requireNoError(t, f.cluster.nodes[0].client.EnableVersioning(t.Context(), testBucket))
+		f.revertKey(http.MethodPut, "d0/k0000")
+		time.Sleep(time.Minute)
+		newSource := func(isProxied bool) *inventory.Source {
+			source := f.newHookedSource(passHooks{})
+			if isProxied {
+				source = f.newSourceThrough(f.proxy, []string{"http://127.0.0.1:8900"})
+			}
+			source.ListsRemovedVersions = true
+			return source
+		}
+		older := f.writeManifest(newSource(false), inventory.Text)
+		f.revertKey(http.MethodPut, "d1/k0001")
+		f.revertKey(http.MethodDelete, "d6/k0006")
+		f.revertKey(http.MethodPut, "never-listed")
+		for name, newer := range map[string]inventory.Listing{
+			"direct": newSource(false), "proxied": newSource(true),
+			"text": f.writeManifest(newSource(false), inventory.Text), "Parquet": f.writeManifest(newSource(false), inventory.Parquet),
+		} {
+			var actual []string
+			requireNoError(t, inventory.Diff(t.Context(), older, newer, inventory.DiffOptions{ReportsRewrites: true}, func(change inventory.Change, key []byte) error {
+				actual = append(actual, string(change)+" "+string(key))
+				return nil
+			}))
+			if expected := []string{"changed d1/k0001", "changed d6/k0006"}; !slices.Equal(actual, expected) {
+				t.Errorf("%s: expected %q, actual %q (%s)", name, expected, actual, newer.GetPassEnd().ExplainUnknownRemovals())
+			}
+			requireDiff(t, older, newer)
+		}
+	})
+}
+
+func TestManifestThatWasRenamedWithoutItsChangesIsDetected(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		current := f.writeManifest(f.newHookedSource(passHooks{afterFirstBlock: func() { f.put("a-created") }}), inventory.CSV)
+		previous := &inventory.ManifestFile{Path: filepath.Join(filepath.Dir(current.Path), "previous")}
+		requireNoError(t, os.Rename(current.Path, previous.Path))
+		f.remove("a-created")
+		requireFailure := func(expected string) {
+			requireDiff(t, previous, f.newHookedSource(passHooks{}))
+			if err := previous.CheckChanges(""); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("expected an error with %q, actual %v", expected, err)
+			}
+		}
+		requireFailure("copy that file")
+		_, err := inventory.WriteFile(t.Context(), f.newHookedSource(passHooks{}), inventory.CSV, current.Path, false)
+		requireNoError(t, err)
+		requireFailure("before it was replaced")
+		requireDiff(t, current, f.newHookedSource(passHooks{}))
+		requireNoError(t, current.CheckChanges(""))
+	})
+}
+
+// The older pass has no changes, or has applied them. The newer one has changes, and in the first case the same rows.
+func TestManifestThatNeedsNoChangesMayBeRenamed(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		for _, appliesChanges := range []bool{false, true} {
+			source := f.newHookedSource(passHooks{afterFirstBlock: func() {
+				if appliesChanges {
+					f.put("a-applied")
+				}
+			}})
+			source.AppliesChanges = appliesChanges
+			current := f.writeManifest(source, inventory.CSV)
+			previous := &inventory.ManifestFile{Path: filepath.Join(filepath.Dir(current.Path), "previous")}
+			requireNoError(t, os.Rename(current.Path, previous.Path))
+			_, err := inventory.WriteFile(t.Context(), f.newHookedSource(passHooks{afterFirstBlock: func() { f.put("a-created") }}), inventory.CSV, current.Path, false)
+			requireNoError(t, err)
+			requireDiff(t, previous, current, "added a-created")
+			requireNoError(t, previous.CheckChanges(current.Path))
+			f.remove("a-created")
+		}
+	})
+}
