@@ -18,13 +18,11 @@ def run_test() -> tuple[int, str]:
     with create_cluster() as cluster:
         cluster.start_service()
         added = json.loads(cluster.run_command("key", "add", "--read-write", "data", "--json")[1])
-        root_key, job_key = cluster.root_key, (added["access_key"], added["secret_key"])
+        job_key = (added["access_key"], added["secret_key"])
         requests = [(count, "PUT", f"/data/{count}-{copy}", None) for count in range(1, 4) for copy in range(4)]
         time.sleep(2)
-        cluster.root_key = job_key
-        assert cluster.send_request(FIRST_GATEWAY, "PUT", "/data/first").status == 200
-        interrupt_requests(cluster, FIRST_GATEWAY, requests, 3)
-        cluster.root_key = root_key
+        assert cluster.send_request(FIRST_GATEWAY, "PUT", "/data/first", key=job_key).status == 200
+        interrupt_requests(cluster, FIRST_GATEWAY, requests, 3, key=job_key)
         set_links(cluster, range(6) if IS_CONTROL else (0, 1, 2))
         assert wait_until(lambda: cluster.send_request(0, "POST", "/-/admin/keys/revoke", {"id": job_key[0]}).status == 200, 30)
         time.sleep(WAIT_SECONDS)
