@@ -1,6 +1,8 @@
 package listing_test
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +13,8 @@ import (
 
 	"shardwalk/internal/inventory"
 	"shardwalk/internal/s3/s3client"
+	"shardwalk/internal/testkit/knownbug"
+	"shardwalk/internal/testkit/slowtest"
 )
 
 // revertKey adds a version of key, or a delete marker, and removes it again.
@@ -46,11 +50,7 @@ func TestChangedListHasAKeyWhoseNewestVersionWasRemoved(t *testing.T) {
 			"direct": newSource(false), "proxied": newSource(true),
 			"text": f.writeManifest(newSource(false), inventory.Text), "Parquet": f.writeManifest(newSource(false), inventory.Parquet),
 		} {
-			var actual []string
-			requireNoError(t, inventory.Diff(t.Context(), older, newer, inventory.DiffOptions{ReportsRewrites: true}, func(change inventory.Change, key []byte) error {
-				actual = append(actual, string(change)+" "+string(key))
-				return nil
-			}))
+			actual := listRewrites(t, older, newer)
 			if expected := []string{"changed d1/k0001", "changed d6/k0006"}; !slices.Equal(actual, expected) {
 				t.Errorf("%s: expected %q, actual %q (%s)", name, expected, actual, newer.GetPassEnd().ExplainUnknownRemovals())
 			}
@@ -100,4 +100,48 @@ func TestManifestThatNeedsNoChangesMayBeRenamed(t *testing.T) {
 			f.remove("a-created")
 		}
 	})
+}
+
+func TestKnownBugManifestThatIsMovedAwayFromItsRecordHidesADeletion(t *testing.T) {
+	var violation error
+	t.Cleanup(func() { knownbug.ReportOutcome(t, "K3", violation) })
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		current := f.writeManifest(f.newHookedSource(passHooks{afterFirstBlock: func() { f.put("a-created") }}), inventory.CSV)
+		previous := &inventory.ManifestFile{Path: filepath.Join(t.TempDir(), "previous")}
+		requireNoError(t, os.Rename(current.Path, previous.Path))
+		f.remove("a-created")
+		if changes := listRewrites(t, previous, f.newHookedSource(passHooks{})); len(changes) == 0 && previous.CheckChanges("") == nil {
+			violation = errors.New("the comparison succeeds without the deletion of a-created")
+		}
+	})
+}
+
+func TestKnownBugChangedListLacksRemovalsBeyondItsLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	var violation error
+	t.Cleanup(func() { knownbug.ReportOutcome(t, "readers-4", violation) })
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		requireNoError(t, f.cluster.nodes[0].client.EnableVersioning(t.Context(), testBucket))
+		time.Sleep(time.Minute)
+		older, newer := f.writeManifest(f.newHookedSource(passHooks{}), inventory.Text), f.newHookedSource(passHooks{})
+		for index := range 530 {
+			f.revertKey(http.MethodPut, fmt.Sprintf("a%01000d", index))
+		}
+		f.revertKey(http.MethodPut, "d1/k0001")
+		if len(listRewrites(t, older, newer)) != 0 {
+			return
+		} else if newer.GetPassEnd().ExplainUnknownRemovals() == "" {
+			t.Error("expected a reason for the warning")
+		}
+		violation = errors.New("the list lacks d1/k0001")
+	})
+}
+
+// listRewrites returns the report of a comparison with ReportsRewrites.
+func listRewrites(t *testing.T, older, newer inventory.Listing) (changes []string) {
+	requireNoError(t, inventory.Diff(t.Context(), older, newer, inventory.DiffOptions{ReportsRewrites: true}, func(change inventory.Change, key []byte) error {
+		changes = append(changes, fmt.Sprintf("%s %s", change, key))
+		return nil
+	}))
+	return changes
 }

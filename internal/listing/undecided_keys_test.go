@@ -1,11 +1,14 @@
 package listing_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"strings"
 	"testing"
 
+	"shardwalk/internal/s3/s3client"
 	"shardwalk/internal/testkit/knownbug"
 )
 
@@ -61,6 +64,27 @@ func TestKnownBugRenameAtTheEndOfABusyPassKeepsEveryName(t *testing.T) {
 		maps.DeleteFunc(etags, func(key, _ string) bool { return key != "d6/k0006" && key != "a-first" && key != "a-second" })
 		if len(etags) == 3 {
 			violation = fmt.Errorf("one object has the rows %v, of which no instant had more than two", etags)
+		}
+	})
+}
+
+func TestKnownBugFilterHidesAnObjectAtTheEndOfABusyPass(t *testing.T) {
+	var violation error
+	t.Cleanup(func() { knownbug.ReportOutcome(t, "K1", violation) })
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		const selectedSize = 4096
+		source := f.newHookedSource(passHooks{afterFinalInstant: func() {
+			response, err := f.cluster.nodes[0].client.Do(t.Context(), s3client.Request{Method: http.MethodPut, Bucket: testBucket, Key: "a", Body: make([]byte, selectedSize)})
+			requireNoError(t, err)
+			requireNoError(t, response.Body.Close())
+			f.put("a")
+			f.putBusyKeys()
+		}})
+		source.Filter.MinSize = selectedSize
+		etags, isUndecided, err := readFinalState(t, source)
+		requireNoError(t, err)
+		if _, isPresent := etags["a"]; isUndecided["a"] && !isPresent {
+			violation = errors.New("an undecided key lacks the selected object that it had within the last two calls")
 		}
 	})
 }

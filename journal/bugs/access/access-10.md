@@ -13,3 +13,5 @@
 **Cost.** One reading of the clock for each commit. A refused write leaves its prepares to the orphan clean-up.
 
 **What remains.** A commit that passed its check while the key was valid can still be delayed on its way to the disks, as by a pause within the batch delay of up to 4 ms.
+
+**A deadline that the disks check would not end that,** so it was examined again and not built. The script access-10b lets one disk accept a commit while the key is valid, and then cuts it off. In 3 of 3 runs, four objects appeared over 15 s after the revocation, and none did in its control. Each had met any possible deadline. A paused node that has a disk in the set is the same case: it can stop between its own disk's check and the sync. [The decision](../../decisions/cluster/commit-authorization.md) has the other options.

@@ -1,5 +1,7 @@
 # An overwrite was missed on a file system without change times
 
+The rule of [rechecks-6](rechecks-6.md) has since replaced this fix.
+
 **Found** by an independent model that attacked the fixes of this release. 0.4.0 has it too.
 
 **How it showed.** On exFAT, `cp -p` replaced a file by one of the same size and time. `sync` and `--check` exited with 0.

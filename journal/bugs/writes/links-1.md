@@ -12,12 +12,12 @@ The gateway synced all disks while the bucket's requests waited, and those abort
 
 ## Fix
 
-The sets are settled after the versioned generation is decided, by their own nodes, and a slow disk need not catch up for it. [The decision](../../decisions/writes/enabling-and-failed-writes.md) has the steps and their numbers.
+Reads go on while the sets are settled, by their own nodes, and a slow disk need not catch up for it. [The decision](../../decisions/writes/enabling-and-failed-writes.md) has the steps and their numbers.
 
 ## Test
 
-`TestUnfinishedSettlementBlocksNoRequestAndIsRepeated`, `TestEnablingSucceedsOnANodeThatMissesADisk` and `TestRepeatedEnablingRetiresNoDisk`. Only the script has the slow disk.
+`TestReadsContinueDuringTheEnablingAndSeeItsEnd`, `TestEnablingSucceedsOnANodeThatMissesADisk` and `TestRepeatedEnablingRetiresNoDisk`. Only the script has the slow disk.
 
 ## Cost
 
-A bucket can be versioned although its enabling got 503, and the version `null` is safe from earlier failed writes only once a repeat has succeeded.
+The bucket's writes wait for the slow disk to store one fence. The first fix spared them that, and left a part of markers-1 open.
