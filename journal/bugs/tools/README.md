@@ -32,6 +32,8 @@
 | [histories-1](histories-1.md) | the proxy answers 400 when a node fails during a slow upload |
 | [interfaces-4](interfaces-4.md) | a download through the proxy is aborted when it slows down |
 | [interfaces-5](interfaces-5.md) | `diff` refused saved manifests for their times |
+| [K1 and K2](K2.md) | keys that were written at the end of an exact pass had two rows, or none |
+| [K3](K3.md) | `diff` omitted a deletion if `OLD` had lost its scope record |
 | [K5](K5.md) | listings that were not exact deleted the only copy of a renamed object |
 | [mirror-1](mirror-1.md) | after a power loss, `sync` never aborted its open uploads |
 | [mirror-3](mirror-3.md) | `sync` recorded a half-written file as equal |
@@ -50,10 +52,12 @@
 | [pages-2](pages-2.md) | `diff --changed` listed only some rewritten keys |
 | [readers-1](readers-1.md) | a Parquet manifest's column index said that every ETag is empty |
 | [readers-2](readers-2.md) | `ls` failed after its own process had been stopped for a minute |
+| [readers-4 and K4](readers-4.md) | `diff --changed` omitted a key whose newest version had been removed |
 | [rechecks-1](rechecks-1.md) | `sync --delete` deleted its own source through a union or a caching mount |
 | [rechecks-2](rechecks-2.md) | an overwrite was missed on a file system without change times |
 | [rechecks-3](rechecks-3.md) | a directory marker failed every backup to a mount that refuses attributes |
 | [rechecks-5](rechecks-5.md) | a replacement did not wait for a blocked copy of its content |
+| [rechecks-6](rechecks-6.md) | `sync` missed a mapped overwrite on an overlay over tmpfs |
 | [requests-2](requests-2.md) | one node with a slow link delayed `ls` by 40 s |
 | [requests-5](requests-5.md) | three gaps in the fixes of `diff` and `ls` |
 | [requests-6](requests-6.md) | a `diff` that could not open one list kept another |

@@ -7,6 +7,7 @@
 | [parallel-manifest](parallel-manifest.md) | `ls` lists many small ranges in a sliding window. |
 | [listing-tools](listing-tools.md) | Parquet encoding, escapes in CSV, and lists for rclone. |
 | [manifest-scope](manifest-scope.md) | A manifest records its scope, and `diff` reads it in bounded memory. |
+| [changes-between-manifests](changes-between-manifests.md) | How `diff` learns of removed versions, and of a scope record that was left behind. |
 | [exact-pass](exact-pass.md) | A pass watches the change feed, and ends at one instant. |
 | [sync](sync.md) | `shardwalk sync`: a spooled plan, state in sorted runs, deletes on evidence, and MD5 in vector lanes. |
 | [python-package](python-package.md) | How `accelerate` reached a thirteenth of boto3's time, and why `scan` spools its rows. |
