@@ -49,7 +49,7 @@ func Run(ctx context.Context, address string, options Options) error {
 	}
 	defer listener.Close()
 	p.logger.Info("proxy started", "version", version.Get(), "endpoint", "http://"+listener.Addr().String(), "node_endpoints", len(options.Endpoints))
-	err = httpserver.Serve(ctx, s3api.NewServer(p), listener, int(options.MemoryBytes/connectionBytes), p.logger)
+	err = httpserver.ServeWithPageLoops(ctx, s3api.NewServer(p), listener, int(options.MemoryBytes/connectionBytes), p.logger)
 	defer time.AfterFunc(usageTimeout, p.cancel).Stop()
 	p.listings.FlushUsage()
 	p.logger.Info("proxy stopped")

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"errors"
@@ -55,6 +56,12 @@ type lineLimitConnection struct {
 	hasLineText, isHeaderComplete bool
 	// hasReadDeadline is false only for the read with which net/http detects a close after the end of a request.
 	hasReadDeadline atomic.Bool
+
+	// pageCount is the number of consecutive, authenticated requests for which isPageRequest held.
+	pageCount   int
+	wasHijacked bool
+	// unread is what a pageLoop has received and left to the server.
+	unread []byte
 }
 
 func (c *lineLimitConnection) SetReadDeadline(deadline time.Time) error {
@@ -67,14 +74,18 @@ func (c *lineLimitConnection) Write(data []byte) (int, error) {
 }
 
 func (c *lineLimitConnection) Read(buffer []byte) (size int, err error) {
-	if c.hasReadDeadline.Load() {
+	if len(c.unread) > 0 {
+		size = copy(buffer, c.unread)
+		c.unread = c.unread[size:]
+	} else if c.hasReadDeadline.Load() {
 		size, err = c.measureWait(c.Conn.Read, buffer)
 	} else {
 		size, err = c.Conn.Read(buffer)
 	}
-	for index := 0; index < size && !c.isHeaderComplete; index++ {
-		if buffer[index] != '\n' {
-			c.hasLineText = c.hasLineText || buffer[index] != '\r'
+	for remaining := buffer[:size]; len(remaining) > 0 && !c.isHeaderComplete; {
+		line, following, hasLineFeed := bytes.Cut(remaining, []byte("\n"))
+		if remaining, c.hasLineText = following, c.hasLineText || len(bytes.TrimLeft(line, "\r")) > 0; !hasLineFeed {
+			break
 		} else if !c.hasLineText {
 			c.isHeaderComplete = c.lineCount > 0 // Empty lines may precede a request.
 		} else if c.lineCount, c.hasLineText = c.lineCount+1, false; c.lineCount > freeHeaderLines && c.listener.sharedLineCount.Add(1) > sharedHeaderLines {
@@ -90,9 +101,16 @@ func (c *lineLimitConnection) trackState(state http.ConnState) {
 		_ = c.SetWriteDeadline(time.Now().Add(idleWriteTimeout)) // It fails only on a closed connection.
 	}
 	if c.isHeaderComplete = state == http.StateActive; !c.isHeaderComplete {
-		c.listener.sharedLineCount.Add(-max(0, c.lineCount-freeHeaderLines))
-		c.lineCount, c.hasLineText = 0, false
+		c.resetLineCount()
 	}
+}
+
+// resetLineCount makes the next byte that is read count as the first of a header.
+func (c *lineLimitConnection) resetLineCount() {
+	if c.lineCount > freeHeaderLines {
+		c.listener.sharedLineCount.Add(freeHeaderLines - c.lineCount)
+	}
+	c.lineCount, c.hasLineText, c.isHeaderComplete = 0, false, false
 }
 
 // NetConn is for rawsocket.UnwrapConnection.

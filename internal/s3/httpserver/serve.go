@@ -28,6 +28,16 @@ const (
 // Each of drains waits for work that takes several requests. It runs while the server still accepts those, and again
 // after the last request, for the work that has begun in between.
 func Serve(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger, drains ...func(context.Context)) error {
+	return serveConnections(ctx, server, listener, connectionLimit, logger, false, drains)
+}
+
+// ServeWithPageLoops is Serve with less CPU time for the consecutive pages of a listing. server needs an IdleTimeout and
+// a WriteTimeout, and has no TLSConfig. Its handler must set the Content-Type of a response to a GET.
+func ServeWithPageLoops(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger) error {
+	return serveConnections(ctx, server, listener, connectionLimit, logger, true, nil)
+}
+
+func serveConnections(ctx context.Context, server *http.Server, listener net.Listener, connectionLimit int, logger *slog.Logger, hasPageLoops bool, drains []func(context.Context)) error {
 	limiter := newConnectionLimiter(connectionLimit)
 	server.Handler = limiter.wrapHandler(server.Handler)
 	addValues := server.ConnContext
@@ -40,6 +50,11 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		connection.(interface{ trackState(http.ConnState) }).trackState(state)
 		limiter.trackState(connection, state)
+	}
+	loops := newPageLoops(server)
+	defer loops.abort()
+	if hasPageLoops {
+		loops.install()
 	}
 	server.ErrorLog = log.New(newHTTPErrorLog(logger), "", 0)
 	if server.TLSConfig = server.TLSConfig.Clone(); server.TLSConfig != nil {
@@ -68,7 +83,8 @@ func Serve(ctx context.Context, server *http.Server, listener net.Listener, conn
 		}
 	})
 	defer eviction.Stop()
-	if err := server.Shutdown(drainContext); errors.Is(err, context.DeadlineExceeded) {
+	loops.stop()
+	if errors.Is(server.Shutdown(drainContext), context.DeadlineExceeded) || loops.waitUntilFinished(drainContext) != nil {
 		logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout.String())
 		return server.Close()
 	}
