@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxVectorCount bounds the buffers of one system call.
+const maxVectorCount = 16
+
 // writeBuffers writes some of buffers, none of which is empty, to a non-blocking socket. After a failure it returns zero.
 func (c *Connection) writeBuffers(descriptor uintptr, buffers [][]byte) (size int) {
 	if slices.ContainsFunc(buffers, canSplice) {
@@ -15,7 +18,7 @@ func (c *Connection) writeBuffers(descriptor uintptr, buffers [][]byte) (size in
 			return size
 		}
 	}
-	var vectors [16]unix.Iovec
+	var vectors [maxVectorCount]unix.Iovec
 	buffers = buffers[:min(len(buffers), len(vectors))]
 	for index, buffer := range buffers {
 		vectors[index].Base = &buffer[0]

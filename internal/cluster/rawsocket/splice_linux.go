@@ -18,16 +18,20 @@ const (
 )
 
 // pipe passes references to pages from vmsplice to splice.
-type pipe struct{ readDescriptor, writeDescriptor int }
+type pipe struct {
+	readDescriptor, writeDescriptor int
+	// copies replaces writes to the pipe, for each of which the kernel would allocate and zero a page.
+	copies sendmemory.CopyBuffer
+}
 
 // idlePipes are empty. A pipe is in use only during system calls that do not block.
-var idlePipes = make(chan pipe, min(runtime.NumCPU(), 32))
+var idlePipes = make(chan *pipe, min(runtime.NumCPU(), 32))
 
 func canSplice(buffer []byte) bool {
 	return len(buffer) >= minSplicedBytes && sendmemory.Contains(buffer)
 }
 
-func acquirePipe() (pipe, error) {
+func acquirePipe() (*pipe, error) {
 	select {
 	case idle := <-idlePipes:
 		return idle, nil
@@ -38,11 +42,11 @@ func acquirePipe() (pipe, error) {
 	if err == nil {
 		_, _ = unix.FcntlInt(uintptr(descriptors[1]), unix.F_SETPIPE_SZ, pipeBytes) // A smaller pipe leaves more to the ordinary write.
 	}
-	return pipe{descriptors[0], descriptors[1]}, err
+	return &pipe{readDescriptor: descriptors[0], writeDescriptor: descriptors[1]}, err
 }
 
 // release closes a pipe that is not empty, so that its content cannot reach another connection.
-func (p pipe) release(isEmpty bool) {
+func (p *pipe) release(isEmpty bool) {
 	if isEmpty {
 		select {
 		case idlePipes <- p:
@@ -51,19 +55,34 @@ func (p pipe) release(isEmpty bool) {
 		}
 	}
 	_, _ = unix.Close(p.readDescriptor), unix.Close(p.writeDescriptor) // Both descriptors are released even after an error.
+	p.copies.Free()
 }
 
-// addBuffer adds a prefix of buffer, and returns its size. It copies the buffers that may change later.
-func (p pipe) addBuffer(buffer []byte) int {
-	var size uintptr
-	var errno syscall.Errno
-	if canSplice(buffer) {
-		vector := unix.Iovec{Base: &buffer[0]}
-		vector.SetLen(len(buffer))
-		size, _, errno = syscall.RawSyscall6(unix.SYS_VMSPLICE, uintptr(p.writeDescriptor), uintptr(unsafe.Pointer(&vector)), 1, unix.SPLICE_F_NONBLOCK, 0, 0)
-	} else {
-		size, _, errno = syscall.RawSyscall(unix.SYS_WRITE, uintptr(p.writeDescriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+// addBuffers adds a prefix of buffers, and returns its size. It copies the buffers that may change later.
+func (p *pipe) addBuffers(buffers [][]byte) int {
+	var vectors [maxVectorCount]unix.Iovec
+	var isCopied [maxVectorCount]bool
+	count, copiedSize := 0, 0
+	for _, buffer := range buffers[:min(len(buffers), maxVectorCount)] {
+		if isCopied[count] = !canSplice(buffer); isCopied[count] {
+			if len(buffer) > minSplicedBytes || copiedSize+len(buffer) > sendmemory.CopyBufferBytes {
+				break
+			}
+			copiedSize += len(buffer)
+		}
+		count++
 	}
+	if count == 0 || !p.copies.Reserve(copiedSize) {
+		return 0
+	}
+	for index, buffer := range buffers[:count] {
+		if isCopied[index] {
+			buffer = p.copies.AppendCopy(buffer)
+		}
+		vectors[index].Base = &buffer[0]
+		vectors[index].SetLen(len(buffer))
+	}
+	size, _, errno := syscall.RawSyscall6(unix.SYS_VMSPLICE, uintptr(p.writeDescriptor), uintptr(unsafe.Pointer(&vectors)), uintptr(count), unix.SPLICE_F_NONBLOCK, 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -76,13 +95,7 @@ func spliceBuffers(descriptor uintptr, buffers [][]byte) (size int) {
 	if err != nil {
 		return 0
 	}
-	pipedSize := 0
-	for _, buffer := range buffers {
-		addedSize := acquired.addBuffer(buffer)
-		if pipedSize += addedSize; addedSize < len(buffer) {
-			break
-		}
-	}
+	pipedSize := acquired.addBuffers(buffers)
 	sentSize, _, errno := syscall.RawSyscall6(unix.SYS_SPLICE, uintptr(acquired.readDescriptor), 0, descriptor, 0, uintptr(pipedSize), unix.SPLICE_F_NONBLOCK)
 	if errno == 0 {
 		size = int(sentSize)

@@ -6,3 +6,5 @@ package sendmemory
 func mapMemory(int) []byte { return nil }
 
 func unmapMemory([]byte) {}
+
+func mapPopulatedMemory(int) []byte { return nil }
