@@ -2,6 +2,7 @@ package rawsocket
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type receiveHistory struct {
 type waitTimeTracker struct {
 	mutex sync.Mutex
 	receiveHistory
+	// drainTime is the start of the last read, of any request, that left the socket without data.
+	drainTime time.Time
 }
 
 func (t *waitTimeTracker) getHistory() receiveHistory {
@@ -50,7 +53,9 @@ func (t *waitTimeTracker) readSocket(descriptor uintptr, buffer []byte) (int, er
 	start := time.Now()
 	arrival := start
 	// Without unread data, the timestamp is that of an earlier read, perhaps of the previous request.
-	if start.Sub(t.lastRead) >= liveness.MinClientTimeout && getTimeSinceData(descriptor) > kernelClockResolution && hasEvent(descriptor, unix.POLLIN) {
+	// Unread data has arrived after drainTime, so shortly after that it needs no system call.
+	if start.Sub(t.lastRead) >= liveness.MinClientTimeout && start.Sub(t.drainTime) > kernelClockResolution &&
+		getTimeSinceData(descriptor) > kernelClockResolution && hasEvent(descriptor, unix.POLLIN) {
 		// The read opens the receive window, and the data that follows would replace the timestamp.
 		arrival = start.Add(-getTimeSinceData(descriptor))
 	}
@@ -59,6 +64,9 @@ func (t *waitTimeTracker) readSocket(descriptor uintptr, buffer []byte) (int, er
 		t.backlogStart = cmp.Or(t.backlogStart, t.lastRead)
 	}
 	size, err := Read(descriptor, buffer)
+	if size < len(buffer) && (err == nil || errors.Is(err, unix.EAGAIN)) {
+		t.drainTime = start
+	}
 	if size <= 0 {
 		t.waitStart = cmp.Or(t.waitStart, start)
 		return size, err
