@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"hash"
+	"sync"
 	"time"
 
 	"shardwalk/internal/record"
@@ -48,10 +50,27 @@ func (c *Codec) ComputePositionMAC(content []byte) []byte {
 	return c.computeMAC(append([]byte{positionTag}, content...))
 }
 
-func (g *Grant) computeMAC(content []byte) []byte {
-	mac := hmac.New(sha256.New, g.Key[:])
-	mac.Write(content)
-	return mac.Sum(nil)[:MACSize]
+// grantMAC is an HMAC under key, and the buffer of its result.
+type grantMAC struct {
+	key [MACSize]byte
+	mac hash.Hash
+	sum [sha256.Size]byte
+}
+
+// grantMACs has a pool for each first byte of a key, because a new HMAC costs several times as much as its use.
+var grantMACs [256]sync.Pool
+
+func (g *Grant) computeMAC(content []byte) [MACSize]byte {
+	pool := &grantMACs[g.Key[0]]
+	pooled, _ := pool.Get().(*grantMAC)
+	if pooled == nil || !hmac.Equal(pooled.key[:], g.Key[:]) {
+		pooled = &grantMAC{key: g.Key}
+		pooled.mac = hmac.New(sha256.New, pooled.key[:])
+	}
+	defer pool.Put(pooled)
+	pooled.mac.Reset()
+	pooled.mac.Write(content)
+	return [MACSize]byte(pooled.mac.Sum(pooled.sum[:0]))
 }
 
 // Encode returns the text of a token issued at now, with the bucket and the epoch of the grant.
@@ -62,12 +81,14 @@ func (g *Grant) Encode(listing Listing, token Token, now time.Time) string {
 		content = binary.BigEndian.AppendUint64(content, field)
 	}
 	content = append(binary.BigEndian.AppendUint32(content, token.PassID), token.Position...)
-	return base64.RawURLEncoding.EncodeToString(append(content, g.computeMAC(content)...))
+	mac := g.computeMAC(content)
+	return base64.RawURLEncoding.EncodeToString(append(content, mac[:]...))
 }
 
 // Verify returns the token if it was signed under the grant, belongs to listing and is within lifetime or MinLifetime.
 func (g *Grant) Verify(listing Listing, signed Signed, now time.Time, lifetime time.Duration) (Token, error) {
-	if id, hasGrant := signed.GetGrantID(); !hasGrant || id != g.GrantID || !hmac.Equal(signed.mac, g.computeMAC(signed.content)) {
+	expectedMAC := g.computeMAC(signed.content)
+	if id, hasGrant := signed.GetGrantID(); !hasGrant || id != g.GrantID || !hmac.Equal(signed.mac, expectedMAC[:]) {
 		return Token{}, ErrCorrupted
 	}
 	return decodeFields(listing, signed.content, now, lifetime)
