@@ -3,6 +3,7 @@ package lister
 import (
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"shardwalk/internal/block"
@@ -149,6 +150,9 @@ func (r *pageReader) useBlock(held *heldBlock) *usedBlock {
 		used.isShared = !r.route.hasDelimiter && r.isNear(state.follower)
 		if isNew {
 			r.view.loadAhead(r.planReadahead(&state))
+		}
+		if isNew && r.grant.Epoch != 0 && !r.route.hasDelimiter {
+			time.Sleep(r.service.passes.getPacingDelay(&state, runtime.NumCPU()))
 		}
 	}
 	return used
