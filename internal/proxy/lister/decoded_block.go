@@ -77,11 +77,11 @@ func (c *decodedBlockCache) decodeBlock(held *decodedBlock) (*block.Block, error
 	return held.block, held.err
 }
 
-// getRendering returns the shared XML of an acquired decoded block. If there is none, it returns nil unless creates is set.
-func (c *decodedBlockCache) getRendering(held *decodedBlock, format listxml.Format, creates bool) *listxml.Rendering {
+// getRendering returns the shared XML of an acquired decoded block. If there is none, it returns nil unless followerCount is positive.
+func (c *decodedBlockCache) getRendering(held *decodedBlock, format listxml.Format, followerCount int) *listxml.Rendering {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if held.renderings[format] == nil && creates {
+	if held.renderings[format] == nil && followerCount > 0 {
 		if held.renderings == nil {
 			held.renderings = map[listxml.Format]*listxml.Rendering{}
 		}
@@ -92,6 +92,7 @@ func (c *decodedBlockCache) getRendering(held *decodedBlock, format listxml.Form
 			}
 			return fits
 		})
+		held.renderings[format].ReaderCount = 1 + followerCount
 	}
 	return held.renderings[format]
 }

@@ -58,6 +58,8 @@ type passState struct {
 // follower is the nearest other pass that has yet to finish a block.
 type follower struct {
 	exists bool
+	// passCount counts it and the other such passes.
+	passCount int
 	// entryGap and delay are how far it is behind.
 	entryGap int
 	delay    time.Duration
@@ -137,8 +139,8 @@ func (t *passTable) findFollowerLocked(leader *passState, bounds *block.Block) (
 			if other.position < bounds.Start {
 				entryGap = max(0, leader.listedCount-other.listedCount)
 			}
-			if !nearest.exists || entryGap < nearest.entryGap {
-				nearest = follower{exists: true, entryGap: entryGap}
+			if nearest.passCount++; !nearest.exists || entryGap < nearest.entryGap {
+				nearest.exists, nearest.entryGap = true, entryGap
 			}
 		}
 	}

@@ -58,8 +58,10 @@ type usedBlock struct {
 	held *heldBlock
 	// decodedBlock is nil unless the page reads compact content.
 	decodedBlock *decodedBlock
-	// isShared is set if another pass will soon need the same XML, and shouldFreeOnRelease if none will need the decoded block.
-	isShared, shouldFreeOnRelease bool
+	// followerCount is positive if another pass will soon need the same XML. It counts all that have yet to finish the block.
+	followerCount int
+	// shouldFreeOnRelease is set if no other pass will soon need the decoded block.
+	shouldFreeOnRelease bool
 }
 
 func (r *pageReader) checkRoute() error {
@@ -147,7 +149,9 @@ func (r *pageReader) useBlock(held *heldBlock) *usedBlock {
 	used := &r.used[len(r.used)-1]
 	if r.route.isLongPass() {
 		state, isNew := r.service.passes.enterBlock(r.getProgress(), held.GetBlock())
-		used.isShared = !r.route.hasDelimiter && r.isNear(state.follower)
+		if !r.route.hasDelimiter && r.isNear(state.follower) {
+			used.followerCount = state.follower.passCount
+		}
 		if isNew {
 			r.view.loadAhead(r.planReadahead(&state))
 		}
@@ -243,7 +247,7 @@ func (r *pageReader) useDecoded(held *heldBlock) (*heldBlock, error) {
 // AddObjects implements page.Sink. source is the result of the last ReadBlock.
 func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
 	if last := &r.used[len(r.used)-1]; last.decodedBlock != nil {
-		rendering := r.service.decodedBlocks.getRendering(last.decodedBlock, r.call.Format, last.isShared)
+		rendering := r.service.decodedBlocks.getRendering(last.decodedBlock, r.call.Format, last.followerCount)
 		if rendering != nil && r.document.AddRendered(rendering, firstIndex, count) {
 			r.service.metrics.sharedObjects.Add(float64(count))
 			return

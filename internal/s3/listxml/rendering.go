@@ -13,14 +13,17 @@ const (
 	maxObjectBytes = 7 << 10
 	// maxRenderingBytes bounds the slabs of one block.
 	maxRenderingBytes = 16 << 20
-	// minSendMemoryBytes is the least XML for which a buffer of sendmemory, which the kernel first fills with zeros, is cheaper than copies.
-	minSendMemoryBytes = sendmemory.BufferBytes / 4
+	// minReaderCount is the least number of readers that a Rendering assumes.
+	minReaderCount = 4
 )
 
 // Rendering is the XML of the objects of one block, for all the pages that contain them. It renders only as
 // far as a page has needed, so that the first of several listers delays the others by one page and not by a
 // block. It is safe for concurrent use.
 type Rendering struct {
+	// ReaderCount, if it is set before the first use, is the number of listers that are expected to read the XML.
+	ReaderCount int
+
 	source       *block.Block
 	reserveBytes func(byteCount int64) bool
 
@@ -64,7 +67,8 @@ func estimateXMLSize(source *block.Block, objectCount int) int64 {
 // addSlabLocked reports whether there is memory for another slab.
 func (r *Rendering) addSlabLocked() bool {
 	var buffer *[]byte
-	if estimateXMLSize(r.source, r.source.Count()-len(r.ends)) >= minSendMemoryBytes {
+	// The kernel first fills a buffer of sendmemory with zeros, which must be cheaper than a copy for each reader.
+	if estimateXMLSize(r.source, r.source.Count()-len(r.ends))*int64(max(r.ReaderCount, minReaderCount)) >= sendmemory.BufferBytes {
 		buffer = new(sendmemory.Allocate())
 	}
 	if buffer == nil || *buffer == nil {
