@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
 
@@ -213,8 +214,11 @@ func (p *Page) AddCommonPrefix(prefix []byte) {
 // AddElement adds an element before the entries. Its value is never percent-encoded, and bytes that are
 // not UTF-8 become U+FFFD, because a parser would reject the whole page for them.
 func (p *Page) AddElement(name, value string) {
+	if !utf8.ValidString(value) { // It is much faster than ToValidUTF8.
+		value = strings.ToValidUTF8(value, "\uFFFD")
+	}
 	p.header = append(append(append(p.header, '<'), name...), '>')
-	p.header = append(append(append(AppendEscaped(p.header, strings.ToValidUTF8(value, "\uFFFD")), "</"...), name...), '>')
+	p.header = append(append(append(AppendEscaped(p.header, value), "</"...), name...), '>')
 }
 
 // AddKeyElement is AddElement for a value that is encoded as keys are.

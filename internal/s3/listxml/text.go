@@ -11,9 +11,23 @@ import (
 
 const upperHex = "0123456789ABCDEF"
 
+// isEscaped is true at each byte that AppendEscaped may replace.
+var isEscaped = func() (table [256]bool) {
+	for character := range table {
+		table[character] = !block.IsXMLSafe(byte(character))
+	}
+	return table
+}()
+
 // AppendEscaped appends text as XML character data. As in S3, a control character becomes a character
 // reference; encoding/xml would replace it with U+FFFD and so name a different key.
 func AppendEscaped[Text string | []byte](buffer []byte, text Text) []byte {
+	// The comparisons below are unpredictable for random text, such as a token.
+	plainSize := 0
+	for plainSize < len(text) && !isEscaped[text[plainSize]] {
+		plainSize++
+	}
+	buffer, text = append(buffer, text[:plainSize]...), text[plainSize:]
 	for index := range len(text) {
 		switch character := text[index]; {
 		case character == '<':

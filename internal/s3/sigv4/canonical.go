@@ -30,10 +30,15 @@ func appendEscaped(dst []byte, text string, keepSlash bool) []byte {
 	return dst
 }
 
-func isUnreserved(char byte) bool {
-	return 'a' <= char && char <= 'z' || 'A' <= char && char <= 'Z' || '0' <= char && char <= '9' ||
-		char == '-' || char == '_' || char == '.' || char == '~'
-}
+func isUnreserved(char byte) bool { return unreservedBytes[char] }
+
+// unreservedBytes replaces comparisons, which are unpredictable for random text, such as a token.
+var unreservedBytes = func() (table [256]bool) {
+	for _, char := range []byte("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.~") {
+		table[char] = true
+	}
+	return table
+}()
 
 // ParseQuery returns the parameters that a signature covers. As in S3, a semicolon is ordinary text, whereas
 // url.URL.Query silently omits a parameter that has one, or a malformed escape.
