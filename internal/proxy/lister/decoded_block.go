@@ -20,8 +20,6 @@ type decodedBlock struct {
 	decoder    *block.Decoder
 	block      *block.Block
 	err        error
-	// isNextRendered is set by the page that starts to render the following block.
-	isNextRendered atomic.Bool
 
 	// decodedBlockCache.mutex guards the fields below.
 	renderings     map[listxml.Format]*listxml.Rendering

@@ -62,8 +62,6 @@ type usedBlock struct {
 	followerCount int
 	// shouldFreeOnRelease is set if no other pass will soon need the decoded block.
 	shouldFreeOnRelease bool
-	// isEntered is set if the previous page of a long pass did not read the block.
-	isEntered bool
 }
 
 func (r *pageReader) checkRoute() error {
@@ -154,7 +152,7 @@ func (r *pageReader) useBlock(held *heldBlock) *usedBlock {
 		if !r.route.hasDelimiter && r.isNear(state.follower) {
 			used.followerCount = state.follower.passCount
 		}
-		if used.isEntered = isNew; isNew {
+		if isNew {
 			r.view.loadAhead(r.planReadahead(&state))
 		}
 		if isNew && r.grant.Epoch != 0 && !r.route.hasDelimiter {
@@ -250,9 +248,6 @@ func (r *pageReader) useDecoded(held *heldBlock) (*heldBlock, error) {
 func (r *pageReader) AddObjects(source *block.Block, firstIndex, count int) {
 	if last := &r.used[len(r.used)-1]; last.decodedBlock != nil {
 		rendering := r.service.decodedBlocks.getRendering(last.decodedBlock, r.call.Format, last.followerCount)
-		if last.isEntered && last.followerCount > 0 {
-			r.renderAhead(last)
-		}
 		if rendering != nil && r.document.AddRendered(rendering, firstIndex, count) {
 			r.service.metrics.sharedObjects.Add(float64(count))
 			return

@@ -109,16 +109,6 @@ func (r *Rendering) renderLocked(endIndex int) bool {
 	return true
 }
 
-// RenderObjects renders the objects before endIndex that fit. It delays a page by at most that page's objects.
-func (r *Rendering) RenderObjects(endIndex int) {
-	for index, fits := 0, true; index < endIndex && fits; {
-		index = min(index+fullPageCount, endIndex)
-		r.mutex.Lock()
-		fits = r.renderLocked(index)
-		r.mutex.Unlock()
-	}
-}
-
 // AddRendered is AddObjects for the block of source, which has the page's format, without a copy. The page
 // must be finished with FinishPieces. It adds nothing, and returns false, if the block's XML is too large to keep.
 func (p *Page) AddRendered(source *Rendering, firstIndex, count int) bool {
