@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -161,5 +162,43 @@ func TestStalledSocketsSuspendSplicing(t *testing.T) {
 	waitForCount("a reset", maxStalledCount-2)
 	if _, _, size := spliceToNewSocket(); size == 0 {
 		t.Error("nothing was spliced after the stalls had ended")
+	}
+}
+
+// The receivers read only after each pipe has replaced its sendmemory.CopyBuffer several times.
+func TestUnreadHeadersOutlastLaterResponses(t *testing.T) {
+	buffer, expected := allocateRandom(t, minSplicedBytes, 0)
+	defer sendmemory.Free(buffer)
+	header := make([]byte, minSplicedBytes-1)
+	receivers := make([]net.Conn, 3*max(len(idlePipes), 1)*sendmemory.CopyBufferBytes/len(header))
+	for index := range receivers {
+		var sender *Connection
+		sender, receivers[index] = connectOverLoopback(t)
+		copy(header, bytes.Repeat([]byte{byte(index)}, len(header)))
+		if err := gatherPieces(sender, header, buffer, header[:1]); err != nil {
+			t.Fatal(err)
+		}
+		if sender.spliced.endOffset < uint64(len(header)+len(buffer)) {
+			t.Fatalf("response %d was not spliced: endOffset=%d", index, sender.spliced.endOffset)
+		}
+	}
+	for index, receiver := range receivers {
+		expectReceived(t, receiver, bytes.Repeat([]byte{byte(index)}, len(header)), expected, []byte{byte(index)})
+	}
+}
+
+func TestLargeOrdinaryBuffersBetweenSplicedOnesArriveInOrder(t *testing.T) {
+	buffer, expected := allocateRandom(t, minSplicedBytes, 0)
+	defer sendmemory.Free(buffer)
+	ordinary := bytes.Repeat([]byte("ordinary"), minSplicedBytes/8)
+	large := bytes.Repeat(ordinary, 2)
+	for _, pieces := range [][][]byte{{large, buffer}, {expected[:1], buffer, large, buffer}, append(slices.Repeat([][]byte{ordinary}, 2*maxVectorCount), buffer)} {
+		sender, receiver := connectOverLoopback(t)
+		result := make(chan error, 1)
+		go func() { result <- gatherPieces(sender, pieces...) }()
+		expectReceived(t, receiver, pieces...)
+		if err := <-result; err != nil {
+			t.Fatal(err)
+		}
 	}
 }

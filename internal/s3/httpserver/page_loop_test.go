@@ -2,9 +2,11 @@ package httpserver
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -12,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"shardwalk/internal/s3api"
 )
 
 const (
@@ -19,6 +23,33 @@ const (
 	pageRequest = "GET /bucket?marker=a HTTP/1.1\r\nHost: localhost\r\n\r\n"
 	lastRequest = "GET /last HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
 )
+
+// startPageServer is startHTTP for ServeWithPageLoops. Each request counts as authenticated unless its path is /anonymous.
+func startPageServer(t *testing.T, connectionLimit int, handler http.HandlerFunc, configure ...func(*http.Server)) (address string, stop func() error) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := s3api.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/anonymous" {
+			getOwnership(request.Context().Value(connectionKey{}).(net.Conn)).SetOwner("key")
+		}
+		handler(writer, request)
+	}))
+	for _, apply := range configure {
+		apply(server)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() {
+		result <- ServeWithPageLoops(ctx, server, listener, connectionLimit, slog.New(slog.DiscardHandler))
+	}()
+	return listener.Addr().String(), func() error {
+		cancel()
+		return <-result
+	}
+}
 
 type testConnection struct {
 	net.Conn
@@ -129,11 +160,12 @@ func echoRequest(writer http.ResponseWriter, request *http.Request) {
 }
 
 func TestPageLoopAnswersAsNetHTTP(t *testing.T) {
-	address, stop := startHTTP(t, 1000, echoRequest)
+	address, stop := startPageServer(t, 1000, echoRequest)
 	withLine := func(line string) string { return strings.TrimSuffix(pageRequest, "\r\n") + line + "\r\n\r\n" }
 	requests := []string{
 		withLine("X-Folded: a\r\n b"), withLine("Pragma: no-cache"), withLine("Host: second"), withLine("Bad Name: a"), withLine("X-Control: \x01"),
-		withLine("No colon"), withLine("Connection: close"), withLine("Expect: other"), withLine("Expect: 100-continue"), withLine("Content-Length: 0"),
+		withLine("No colon"), withLine("Connection: close"), withLine("Expect: other"), withLine("connection: Keep-Alive"),
+		withLine("X-Twice: a\r\nX-Twice: b"), withLine("Expect: 100-continue"), withLine("Content-Length: 0"),
 		withLine("Content-Length: x"), withLine("Transfer-Encoding: gzip"), withLine("X-Long: " + strings.Repeat("x", 9000)),
 		withLine(fmt.Sprint("Content-Length: ", len(pageRequest))) + pageRequest, withLine("Transfer-Encoding: chunked") + "1\r\nx\r\n0\r\n\r\n",
 		strings.ReplaceAll(pageRequest, "\r", ""), "\r\n" + pageRequest, strings.Repeat(pageRequest, 200),
@@ -149,13 +181,13 @@ func TestPageLoopAnswersAsNetHTTP(t *testing.T) {
 	}
 	for _, request := range requests {
 		var received []string
-		for _, pageCount := range []int{0, minConsecutivePages} {
+		for _, pageCount := range []int{0, minConsecutivePages, minConsecutivePages + 1} {
 			connection := dialWithPages(t, address, pageCount)
 			connection.sendText(request + lastRequest)
 			received = append(received, connection.readUntilClosed())
 		}
-		if received[0] != received[1] {
-			t.Errorf("request %.200q: expected %.600q, actual %.600q", request, received[0], received[1])
+		if received[0] != received[1] || received[0] != received[2] {
+			t.Errorf("request %.200q: expected %.600q, actual %.600q", request, received[0], received[1:])
 		}
 	}
 	if err := stop(); err != nil {
@@ -164,14 +196,14 @@ func TestPageLoopAnswersAsNetHTTP(t *testing.T) {
 }
 
 func TestConnectionChangesLoopsAndKeepsOneSlot(t *testing.T) {
-	address, stop := startHTTP(t, 1, reportLoop)
+	address, stop := startPageServer(t, 1, reportLoop)
 	for range 3 {
 		connection := dialWithPages(t, address, 0)
-		for index := range 3*(minConsecutivePages+2) - 1 {
+		for index := range 3*(minConsecutivePages+3) - 1 {
 			request, expected := pageRequest, "server"
-			if position := index%(minConsecutivePages+2) + 1; position == minConsecutivePages+2 {
+			if position := index%(minConsecutivePages+3) + 1; position == minConsecutivePages+3 {
 				request = "DELETE /bucket/key HTTP/1.1\r\nHost: localhost\r\n\r\n"
-			} else if position >= minConsecutivePages {
+			} else if position > minConsecutivePages {
 				expected = "pages"
 			}
 			connection.sendText(request)
@@ -183,7 +215,7 @@ func TestConnectionChangesLoopsAndKeepsOneSlot(t *testing.T) {
 		connection.sendText(lastRequest)
 		connection.readUntilClosed()
 	}
-	idle := dialWithPages(t, address, minConsecutivePages)
+	idle := dialWithPages(t, address, minConsecutivePages+1)
 	dialWithPages(t, address, 1)
 	idle.readUntilClosed()
 	if err := stop(); err != nil {
@@ -193,7 +225,7 @@ func TestConnectionChangesLoopsAndKeepsOneSlot(t *testing.T) {
 
 func TestPageLoopCancelsRequestOfClosedConnection(t *testing.T) {
 	started, cancelled := make(chan struct{}), make(chan struct{})
-	address, stop := startHTTP(t, 8, func(writer http.ResponseWriter, request *http.Request) {
+	address, stop := startPageServer(t, 8, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/wait" {
 			close(started)
 			waitForSignal(t, request.Context().Done(), "the end of the request's context")
@@ -218,7 +250,7 @@ func TestPageLoopCancelsRequestOfClosedConnection(t *testing.T) {
 
 func TestShutdownFinishesActivePagesAndClosesIdleLoops(t *testing.T) {
 	started, release, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	address, stop := startHTTP(t, 8, func(writer http.ResponseWriter, request *http.Request) {
+	address, stop := startPageServer(t, 8, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/wait" {
 			close(started)
 			waitForSignal(t, release, "the release")
@@ -227,7 +259,7 @@ func TestShutdownFinishesActivePagesAndClosesIdleLoops(t *testing.T) {
 			reportLoop(writer, request)
 		}
 	})
-	idle, active := dialWithPages(t, address, minConsecutivePages), dialWithPages(t, address, minConsecutivePages)
+	idle, active := dialWithPages(t, address, minConsecutivePages+1), dialWithPages(t, address, minConsecutivePages)
 	active.sendText(strings.Replace(pageRequest, "bucket", "wait", 1))
 	waitForSignal(t, started, "the request")
 	go func() {
@@ -247,4 +279,56 @@ func TestShutdownFinishesActivePagesAndClosesIdleLoops(t *testing.T) {
 		t.Errorf("expected a complete response that ends keep-alive, actual %q", response)
 	}
 	waitForSignal(t, stopped, "the end of Serve")
+}
+
+func TestPageLoopNeedsAuthenticatedRequests(t *testing.T) {
+	address, stop := startPageServer(t, 8, reportLoop)
+	connection := dialWithPages(t, address, minConsecutivePages+1)
+	// Only its handler finds that the first request is anonymous.
+	for index, expected := 0, "pages"; index < 3*minConsecutivePages; index, expected = index+1, "server" {
+		connection.sendText(strings.Replace(pageRequest, "bucket", "anonymous", 1))
+		if actual := connection.readBody(); actual != expected {
+			t.Fatalf("request %d: expected the loop %q, actual %q", index, expected, actual)
+		}
+	}
+	if err := stop(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPageLoopHasDeadlineInEveryState(t *testing.T) {
+	const timeout = time.Second
+	for _, test := range []struct {
+		name, text string
+		configure  func(*http.Server)
+	}{
+		{"idle", "", func(server *http.Server) { server.IdleTimeout = timeout }},
+		{"partial header", pageRequest[:len(pageRequest)-2], func(server *http.Server) { server.ReadHeaderTimeout = timeout }},
+		{"unread response", strings.Replace(pageRequest, "bucket", "endless", 1), func(server *http.Server) { server.WriteTimeout = timeout }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			writeFailed := make(chan struct{})
+			address, stop := startPageServer(t, 8, func(writer http.ResponseWriter, request *http.Request) {
+				for request.URL.Path == "/endless" {
+					if _, err := writer.Write(make([]byte, 1<<20)); err != nil {
+						close(writeFailed)
+						return
+					}
+				}
+			}, func(server *http.Server) {
+				server.IdleTimeout, server.ReadHeaderTimeout, server.ReadTimeout, server.WriteTimeout = time.Hour, time.Hour, time.Hour, time.Hour
+				test.configure(server)
+			})
+			connection := dialWithPages(t, address, 0)
+			connection.sendText(strings.Repeat(pageRequest, minConsecutivePages+2) + test.text)
+			if strings.Contains(test.text, "endless") {
+				waitForSignal(t, writeFailed, "the failure of the write")
+			}
+			connection.readUntilClosed()
+			if err := stop(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
