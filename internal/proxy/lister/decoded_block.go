@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"shardwalk/internal/block"
 	"shardwalk/internal/s3/listxml"
@@ -26,8 +27,9 @@ type decodedBlock struct {
 	referenceCount int
 	// countedSize is the decoded block's part of decodedBlockCache.size.
 	countedSize int64
-	// idleElement is the decoded block's element of decodedBlockCache.idle while it has no reference.
+	// idleElement is the decoded block's element of decodedBlockCache.idle while it has no reference, which is since releaseTime.
 	idleElement *list.Element
+	releaseTime time.Time
 	// shouldFreeOnRelease is set once no lister is expected to need the decoded block soon.
 	shouldFreeOnRelease bool
 }
@@ -58,6 +60,7 @@ func (c *decodedBlockCache) acquire(source *content) *decodedBlock {
 			c.decodedBlocks = map[*content]*decodedBlock{}
 		}
 		c.decodedBlocks[source] = found
+		c.expireLocked()
 		c.addSizeLocked(found, source.getDecodingBytes()+int64(len(source.compact)))
 	} else if found.idleElement != nil {
 		c.idle.Remove(found.idleElement)
@@ -105,7 +108,7 @@ func (c *decodedBlockCache) release(held *decodedBlock, shouldFreeOnRelease bool
 	if held.referenceCount--; held.referenceCount == 0 && (held.shouldFreeOnRelease || held.block == nil) {
 		c.freeLocked(held)
 	} else if held.referenceCount == 0 {
-		held.idleElement = c.idle.PushFront(held)
+		held.idleElement, held.releaseTime = c.idle.PushFront(held), time.Now()
 	}
 	c.evictLocked()
 }
@@ -125,6 +128,14 @@ func (c *decodedBlockCache) addSizeLocked(held *decodedBlock, byteCount int64) {
 
 func (c *decodedBlockCache) evictLocked() {
 	for c.size > c.capacity.Load() && c.idle.Len() > 0 {
+		c.freeLocked(c.idle.Remove(c.idle.Back()).(*decodedBlock))
+	}
+}
+
+// expireLocked frees the decoded blocks that were kept for passes which never came. Their XML would otherwise
+// use up the buffers of sendmemory, of which there are fewer than the capacity allows.
+func (c *decodedBlockCache) expireLocked() {
+	for c.idle.Len() > 0 && time.Since(c.idle.Back().Value.(*decodedBlock).releaseTime) > passTimeout {
 		c.freeLocked(c.idle.Remove(c.idle.Back()).(*decodedBlock))
 	}
 }

@@ -35,6 +35,8 @@ const (
 	headroom = 8 << 10
 	// bodyCapacity holds a full page of typical keys.
 	bodyCapacity = 320 << 10
+	// smallBodyCapacity holds a page without its entries.
+	smallBodyCapacity = headroom + 1<<10
 	// A full page has fullPageCount objects, each with about objectMarkupBytes besides its key.
 	fullPageCount, objectMarkupBytes = 1000, 220
 	// maxPooledSize keeps rare pages of long, escaped keys out of the pool.
@@ -59,7 +61,9 @@ type Page struct {
 	body, prefixes, header []byte
 	// pooledBody is nil, and body too, until the first object or Finish.
 	pooledBody *[]byte
-	iterator   block.Iterator
+	// smallBody replaces pooledBody in a page whose entries all come from a Rendering.
+	smallBody []byte
+	iterator  block.Iterator
 	// cuts are the offsets in body at which a Compressor starts a chunk.
 	cuts       []int
 	compressed bytes.Buffer
@@ -133,7 +137,16 @@ func (p *Page) Reset() {
 }
 
 // GetMemorySize returns the bytes that the page retains, or will once it is finished.
-func (p *Page) GetMemorySize() int64 { return int64(max(cap(p.body), bodyCapacity) + cap(p.prefixes)) }
+func (p *Page) GetMemorySize() int64 {
+	if p.usesSmallBody() {
+		return int64(smallBodyCapacity + cap(p.prefixes))
+	}
+	return int64(max(cap(p.body), bodyCapacity) + cap(p.prefixes))
+}
+
+func (p *Page) usesSmallBody() bool {
+	return p.body == nil && len(p.insertions) > 0 && len(p.prefixes) == 0
+}
 
 func (p *Page) acquireBody() {
 	p.pooledBody = bodyPool.Get().(*[]byte)
@@ -237,7 +250,10 @@ func AppendDocumentStart(buffer []byte, root string) []byte {
 
 // Finish returns the document with the given root element.
 func (p *Page) Finish(root string) []byte {
-	if p.body == nil {
+	if p.usesSmallBody() {
+		p.smallBody = slices.Grow(p.smallBody[:0], smallBodyCapacity)
+		p.body = p.smallBody[:headroom]
+	} else if p.body == nil {
 		p.acquireBody()
 	}
 	p.body = append(append(append(append(p.body, p.prefixes...), "</"...), root...), '>')

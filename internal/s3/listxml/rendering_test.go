@@ -5,11 +5,14 @@ import (
 	"crypto/md5"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
 	"shardwalk/internal/block"
 	"shardwalk/internal/record"
+
+	"shardwalk/internal/system/sendmemory"
 )
 
 func buildNumberedBlock(count int, suffix string) *block.Block {
@@ -59,5 +62,37 @@ func TestRenderingIsBounded(t *testing.T) {
 	defer page.Release()
 	if page.AddRendered(rendering, count-1, 1) || !page.AddRendered(rendering, 0, 1) {
 		t.Fatalf("expected only the start of the block to be kept; the rendering has %d bytes", reservedBytes)
+	}
+}
+
+func TestPageOfRenderedObjectsNeedsNoPooledBody(t *testing.T) {
+	source, page := buildNumberedBlock(10, ""), NewPage(Format{})
+	defer page.Release()
+	rendering := NewRendering(source, Format{}, func(int64) bool { return true })
+	defer rendering.Release()
+	page.AddRendered(rendering, 0, 10)
+	size := page.GetMemorySize()
+	expected := NewPage(Format{})
+	defer expected.Release()
+	if expected.AddObjects(source, 0, 10); !bytes.Equal(expected.Finish("Root"), bytes.Join(page.FinishPieces("Root"), nil)) {
+		t.Error("the documents differ")
+	}
+	if size >= bodyCapacity/2 || page.pooledBody != nil {
+		t.Errorf("the page counts %d bytes, hasPooledBody=%t; expected neither", size, page.pooledBody != nil)
+	}
+}
+
+func TestSmallRenderingUsesSendMemoryOnlyForManyReaders(t *testing.T) {
+	sendmemory.SetLimit(sendmemory.BufferBytes)
+	defer sendmemory.SetLimit(0)
+	for readerCount, expected := range map[int]bool{0: false, 2: false, 18: runtime.GOOS == "linux"} {
+		rendering, page := NewRendering(buildNumberedBlock(fullPageCount, ""), Format{}, func(int64) bool { return true }), NewPage(Format{})
+		rendering.ReaderCount = readerCount
+		page.AddRendered(rendering, 0, fullPageCount)
+		if actual := sendmemory.Contains(page.insertions[0].text); actual != expected {
+			t.Errorf("readerCount=%d: expected usesSendMemory=%t, actual %t", readerCount, expected, actual)
+		}
+		page.Release()
+		rendering.Release()
 	}
 }
