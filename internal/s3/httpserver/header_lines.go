@@ -74,12 +74,13 @@ func (c *lineLimitConnection) Write(data []byte) (int, error) {
 }
 
 func (c *lineLimitConnection) Read(buffer []byte) (size int, err error) {
-	if len(c.unread) > 0 {
+	switch {
+	case len(c.unread) > 0:
 		size = copy(buffer, c.unread)
 		c.unread = c.unread[size:]
-	} else if c.hasReadDeadline.Load() {
+	case c.hasReadDeadline.Load():
 		size, err = c.measureWait(c.Conn.Read, buffer)
-	} else {
+	default:
 		size, err = c.Conn.Read(buffer)
 	}
 	for remaining := buffer[:size]; len(remaining) > 0 && !c.isHeaderComplete; {

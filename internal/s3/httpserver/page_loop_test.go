@@ -128,7 +128,7 @@ func reportLoop(writer http.ResponseWriter, _ *http.Request) {
 // echoRequest responds in the way that the path selects.
 func echoRequest(writer http.ResponseWriter, request *http.Request) {
 	requestBody, err := io.ReadAll(request.Body)
-	body := fmt.Sprintln(request.Method, request.RequestURI, request.Host, request.Header, requestBody, err, request.RemoteAddr != "", request.Context().Err())
+	body := fmt.Sprintln(request.Method, request.RequestURI, request.Host, request.Header, string(requestBody), err, request.RemoteAddr != "", request.Context().Err())
 	header := writer.Header()
 	header.Set("Content-Type", "text/plain")
 	header.Set("Content-Length", fmt.Sprint(len(body)))
