@@ -15,10 +15,10 @@ import (
 //msgp:replace layout.DiskMask with:uint32
 //msgp:replace record.Key with:string
 
-// DecodeBlock makes any node read one stripe from the other disks of a set, and return only the block of Target.
+// DecodeBlock makes any node read a run of stripes from the other disks of a set, and return only the blocks of Target.
 var DecodeBlock = rpc.Method[DecodeBlockRequest, DecodeBlockReply]{ID: 54, Lane: rpc.LaneBulk, Timeout: 5 * time.Second}
 
-// DecodeBlockRequest names the stripe at the data offset Offset of a segment of Record.
+// DecodeBlockRequest names StripeCount stripes from the data offset Offset of a segment of Record.
 type DecodeBlockRequest struct {
 	Target layout.DiskID
 	Key    record.Key
@@ -29,11 +29,12 @@ type DecodeBlockRequest struct {
 	DataShards   int
 	Seed         uint64
 	Offset       int64
+	StripeCount  int
 	// Avoided are the disks to read last, and Reported those whose damage needs no further report.
 	Avoided, Reported layout.DiskMask
 }
 
-// DecodeBlockReply has the block with its checksum, and the new values of the request's masks.
+// DecodeBlockReply has the blocks with their checksums, and the new values of the request's masks.
 type DecodeBlockReply struct {
 	Data              Block
 	Avoided, Reported layout.DiskMask

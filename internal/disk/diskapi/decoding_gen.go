@@ -72,8 +72,8 @@ func (z *DecodeBlockReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DecodeBlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = (*wireDiskID)(&z.Target).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target")
@@ -90,6 +90,7 @@ func (z *DecodeBlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.DataShards)
 	o = msgp.AppendUint64(o, z.Seed)
 	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendInt(o, z.StripeCount)
 	o = msgp.AppendUint32(o, uint32(z.Avoided))
 	o = msgp.AppendUint32(o, uint32(z.Reported))
 	return
@@ -103,8 +104,8 @@ func (z *DecodeBlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = (*wireDiskID)(&z.Target).UnmarshalMsg(bts)
@@ -151,6 +152,11 @@ func (z *DecodeBlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Offset")
 		return
 	}
+	z.StripeCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StripeCount")
+		return
+	}
 	{
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
@@ -175,6 +181,6 @@ func (z *DecodeBlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DecodeBlockRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Target).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + z.Record.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + (*wireDiskID)(&z.Target).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + z.Record.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }

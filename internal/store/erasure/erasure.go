@@ -80,3 +80,11 @@ func (c Code) FindStripe(dataSize, offset int64) Stripe {
 	start := offset / stripeSize * stripeSize
 	return Stripe{Code: c, Offset: start, Size: int(min(stripeSize, dataSize-start))}
 }
+
+// FindRun is FindStripe with the stripes that follow, up to maxStripeCount in all. The last one may be shorter.
+func (c Code) FindRun(dataSize, offset int64, maxStripeCount int) Stripe {
+	run := c.FindStripe(dataSize, offset)
+	last := c.FindStripe(dataSize, min(run.Offset+int64(maxStripeCount*c.GetStripeSize()), dataSize)-1)
+	run.FollowingCount, run.lastSize = int(last.Offset-run.Offset)/c.GetStripeSize(), last.Size
+	return run
+}

@@ -51,6 +51,57 @@ func TestAnyKBlocksReconstructEveryBlock(t *testing.T) {
 	})
 }
 
+func TestRunDecodesLikeItsStripes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const shardCount, dataShards = 4, 3
+		codec := NewCodec(shardCount)
+		codec.blockSize = blockAlignment
+		code := codec.NewCode(dataShards, 7)
+		size, stripeSize := rapid.Int64Range(1, 6*int64(code.GetStripeSize())).Draw(t, "size"), int64(code.GetStripeSize())
+		shards, random := make([][]byte, shardCount), rand.NewChaCha8([32]byte{})
+		var stripes []Stripe
+		for offset := int64(0); offset < size; offset += stripeSize {
+			stripe := code.FindStripe(size, offset)
+			buffer := make([]byte, stripe.GetBufferSize())
+			_, _ = random.Read(buffer)
+			for shard, block := range stripe.Encode(buffer) {
+				shards[shard] = stripe.AppendStored(shards[shard], layout.DiskIndex(shard), block)
+			}
+			stripes = append(stripes, stripe)
+		}
+		first, maxCount := rapid.IntRange(0, len(stripes)-1).Draw(t, "first"), rapid.IntRange(1, 4).Draw(t, "maxCount")
+		run, expectedStripes := code.FindRun(size, stripes[first].Offset, maxCount), stripes[first:min(first+maxCount, len(stripes))]
+		var actualStripes []Stripe
+		for offset, stripe := range run.SplitRun() {
+			if actualStripes = append(actualStripes, stripe); run.GetShardOffset()+int64(offset) != stripe.GetShardOffset() {
+				t.Fatalf("the stripe at %d has the offset %d in its run", stripe.Offset, offset)
+			}
+		}
+		if !slices.Equal(actualStripes, expectedStripes) {
+			t.Fatalf("expected stripes %v, actual %v", expectedStripes, actualStripes)
+		}
+		getStored := func(shard layout.DiskIndex) []byte { return shards[shard][run.GetShardOffset():][:run.GetStoredSize()] }
+		target, blocks := layout.DiskIndex(rapid.IntRange(0, shardCount-1).Draw(t, "target")), make(Blocks, shardCount)
+		for shard := range layout.DiskMask(1<<shardCount - 1).Without(target).All() {
+			var err error
+			if blocks[shard], err = run.Verify(shard, getStored(shard)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := run.Reconstruct(blocks, 1<<target); err != nil {
+			t.Fatal(err)
+		}
+		rebuilt := run.AppendStored(blocks[target][:0], target, blocks[target])
+		if !bytes.Equal(rebuilt, getStored(target)) {
+			t.Fatal("the rebuilt run differs from the stored one")
+		}
+		rebuilt[rapid.IntRange(0, len(rebuilt)-1).Draw(t, "corruptOffset")] ^= 1
+		if _, err := run.Verify(target, rebuilt); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("expected ErrCorrupt, actual %v", err)
+		}
+	})
+}
+
 func TestVerifyRejectsMisplacedAndCorruptBlocks(t *testing.T) {
 	codec := NewCodec(16)
 	code := codec.NewCode(12, 1)

@@ -1,8 +1,10 @@
 package erasure
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -27,6 +29,8 @@ type Stripe struct {
 	// FollowingCount adds that many stripes of the same Size for those methods and GetStoredSize. Each element of Blocks
 	// is then a run of one shard's blocks, with the checksums between them. It excludes Slice.
 	FollowingCount int
+	// lastSize, unless it is zero, replaces Size for the last of the following stripes.
+	lastSize int
 }
 
 // Blocks has a stripe's blocks by shard index, without checksums. A missing block is empty.
@@ -37,7 +41,23 @@ func (s Stripe) GetBlockSize() int { return (s.Size + s.DataShards - 1) / s.Data
 
 // GetStoredSize returns the size of each block with its checksum.
 func (s Stripe) GetStoredSize() int {
-	return (1 + s.FollowingCount) * (s.GetBlockSize() + ChecksumSize)
+	last := Stripe{Code: s.Code, Size: cmp.Or(s.lastSize, s.Size)}
+	return s.FollowingCount*(s.GetBlockSize()+ChecksumSize) + last.GetBlockSize() + ChecksumSize
+}
+
+// GetRunSize returns the number of data bytes in the stripe and those that follow it.
+func (s Stripe) GetRunSize() int { return s.FollowingCount*s.Size + cmp.Or(s.lastSize, s.Size) }
+
+// SplitRun yields the stripe and each of those that follow it, with the offset of its block in a run of blocks.
+func (s Stripe) SplitRun() iter.Seq2[int, Stripe] {
+	return func(yield func(int, Stripe) bool) {
+		for index := range 1 + s.FollowingCount {
+			stripe := Stripe{Code: s.Code, Offset: s.Offset + int64(index*s.Size), Size: min(s.Size, s.GetRunSize()-index*s.Size)}
+			if !yield(index*(s.GetBlockSize()+ChecksumSize), stripe) {
+				return
+			}
+		}
+	}
 }
 
 // GetBufferSize returns the size of the buffer that Encode needs.
@@ -72,8 +92,13 @@ func (s Stripe) Encode(buffer []byte) Blocks {
 	return blocks
 }
 
-// AppendStored appends the block of shard and its checksum.
+// AppendStored appends the block of shard and its checksum. In a run, it also replaces the checksums between the blocks.
+// buffer may be block[:0].
 func (s Stripe) AppendStored(buffer []byte, shard layout.DiskIndex, block []byte) []byte {
+	for blockSize := s.GetBlockSize(); s.FollowingCount > 0; s.FollowingCount-- {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, block[:blockSize]...), s.computeChecksum(shard, block[:blockSize]))
+		block, s.Offset = block[blockSize+ChecksumSize:], s.Offset+int64(s.Size)
+	}
 	return binary.LittleEndian.AppendUint64(append(buffer, block...), s.computeChecksum(shard, block))
 }
 
@@ -86,7 +111,7 @@ func (s Stripe) Verify(shard layout.DiskIndex, stored []byte) ([]byte, error) {
 	if len(stored) != size+ChecksumSize {
 		return nil, fmt.Errorf("%w: shard=%d, offset=%d: size %d, expected %d", ErrCorrupt, shard, s.GetShardOffset(), len(stored), size+ChecksumSize)
 	}
-	for storedBlock := range slices.Chunk(stored, len(stored)/(1+s.FollowingCount)) {
+	for storedBlock := range slices.Chunk(stored, s.GetBlockSize()+ChecksumSize) {
 		block := storedBlock[:len(storedBlock)-ChecksumSize]
 		if binary.LittleEndian.Uint64(storedBlock[len(block):]) != s.computeChecksum(shard, block) {
 			return nil, fmt.Errorf("%w: shard=%d, offset=%d: checksum mismatch", ErrCorrupt, shard, s.GetShardOffset())

@@ -134,7 +134,7 @@ func TestRebuildTimeLeftFollowsTheBytes(t *testing.T) {
 
 func TestOtherNodesDecodeTheBlocksOfARebuild(t *testing.T) {
 	t.Parallel()
-	const stripeCount, size = 3, 4 << 20
+	const runCount, size = 2, 4 << 20 // Two stripes, and one.
 	for name, action := range map[string]rpctest.Action{"answered": rpctest.Deliver, "lost": rpctest.Drop} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, testOptions{}, func(c *testCluster) {
@@ -154,8 +154,8 @@ func TestOtherNodesDecodeTheBlocksOfARebuild(t *testing.T) {
 				})
 				c.StartNode(0)
 				c.waitUntilReady()
-				if decodeCount.Load() != stripeCount || (ownReadCount.Load() == 0) != (action == rpctest.Deliver) {
-					t.Errorf("expected %d calls of DecodeBlock and own reads only after their loss, actual %d and %d reads", stripeCount, decodeCount.Load(), ownReadCount.Load())
+				if decodeCount.Load() != runCount || (ownReadCount.Load() == 0) != (action == rpctest.Deliver) {
+					t.Errorf("expected %d calls of DecodeBlock and own reads only after their loss, actual %d and %d reads", runCount, decodeCount.Load(), ownReadCount.Load())
 				}
 				c.expectIntactPayloads(size)
 			})

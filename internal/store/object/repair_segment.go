@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"iter"
 	"slices"
 	"time"
 
@@ -21,13 +21,18 @@ import (
 // the bandwidth and the CPU time of its drives' writes. The set's other nodes take turns instead, and send only the result.
 
 const (
-	// decodeWindow is the number of stripes of one segment that other nodes decode at once.
+	// maxDecodedRunStripes bounds a run, of which its decoder holds k shards.
+	maxDecodedRunStripes = 8
+	// maxDelegatedStripes bounds what other nodes decode at once for one node, and so their memory and queues. Fewer than
+	// fullDecoderNodeCount nodes get a part of it. journal/decisions/growth/rebuild-runs.md has the measurements.
+	maxDelegatedStripes, fullDecoderNodeCount = 128, 8
+	// decodeWindow is the number of runs of one payload that other nodes decode at once.
 	decodeWindow = 4
 	// A rebuild waits for an unreachable source for as long as it has run so far, up to maxRebuildRetryTime.
 	maxRebuildRetryTime, rebuildRetryInterval = time.Minute, time.Second
 )
 
-// StepStarter waits until a rebuild may decode a stripe with byteCount bytes of the object.
+// StepStarter waits until a rebuild may decode stripes with byteCount bytes of the object.
 type StepStarter = func(ctx context.Context, byteCount int) (background.Step, error)
 
 // Register adds the store's methods to mux.
@@ -49,8 +54,10 @@ func (s *Store) decodeBlock(ctx context.Context, request *diskapi.DecodeBlockReq
 	if !s.layout.GetPlacement().IsServing(target.Set) {
 		return nil, fmt.Errorf("%w: set %d does not serve", diskapi.ErrMoving, target.Set)
 	}
-	if !s.layout.AllDisks().Has(target.Index) || request.DataShards < 1 || request.DataShards > s.layout.SetSize() || request.Offset < 0 || request.Offset >= request.SegmentSize {
-		return nil, fmt.Errorf("%w: target=%v, dataShards=%d, offset=%d, segmentSize=%d", rpc.ErrBadRequest, target, request.DataShards, request.Offset, request.SegmentSize)
+	if !s.layout.AllDisks().Has(target.Index) || request.DataShards < 1 || request.DataShards > s.layout.SetSize() || request.Offset < 0 || request.Offset >= request.SegmentSize ||
+		request.StripeCount < 1 || request.StripeCount > maxDecodedRunStripes {
+		return nil, fmt.Errorf("%w: target=%v, dataShards=%d, offset=%d, stripeCount=%d, segmentSize=%d",
+			rpc.ErrBadRequest, target, request.DataShards, request.Offset, request.StripeCount, request.SegmentSize)
 	}
 	source := &shardSource{store: s, set: target.Set, key: request.Key, stored: request.Record, local: s.selectLocalDisks(target.Set)}
 	source.avoided.Store(uint32(request.Avoided))
@@ -59,14 +66,16 @@ func (s *Store) decodeBlock(ctx context.Context, request *diskapi.DecodeBlockReq
 		segment: segment{size: request.SegmentSize, dataShards: request.DataShards, seed: request.Seed}, set: target.Set,
 		file: diskapi.SegmentID{WriteID: request.Record.Version.WriteID, Index: request.SegmentIndex}, dropped: layout.DiskMask(0).With(target.Index),
 	}
-	stripe := s.getCode(stored.segment).FindStripe(stored.size, request.Offset)
+	stripe := s.getCode(stored.segment).FindRun(stored.size, request.Offset, request.StripeCount)
 	blocks, err := source.readStripe(ctx, stored, stripe, stored.dropped)
 	if err != nil {
 		return nil, err
 	}
-	defer releaseBlocks(blocks)
+	decoded := blocks[target.Index]
+	blocks[target.Index] = nil
+	releaseBlocks(blocks)
 	return &diskapi.DecodeBlockReply{
-		Data:    stripe.AppendStored(diskapi.NewBlock(stripe.GetStoredSize())[:0], target.Index, blocks[target.Index]),
+		Data:    stripe.AppendStored(decoded[:0], target.Index, decoded),
 		Avoided: layout.DiskMask(source.avoided.Load()), Reported: layout.DiskMask(source.reported.Load()),
 	}, nil
 }
@@ -87,11 +96,16 @@ type rebuild struct {
 	startTime time.Time
 	// decoders are the disks whose nodes may decode. A node that has failed once is not asked again.
 	decoders layout.DiskMask
+	// live are the targets that have not been dropped, and cause is why the last one was.
+	live  layout.DiskMask
+	cause error
+	// writer is that of the current segment.
+	writer *shardWriter
 }
 
 // newRebuild delegates only the usual case, so that a failure or a second source has a single implementation.
 func (p *payload) newRebuild(targets layout.DiskMask, startStep StepStarter) *rebuild {
-	r := &rebuild{payload: p, startStep: startStep, startTime: time.Now()}
+	r := &rebuild{payload: p, startStep: startStep, startTime: time.Now(), live: targets}
 	if startStep == nil {
 		r.startStep = func(context.Context, int) (background.Step, error) { return background.Step{}, nil }
 	}
@@ -101,36 +115,96 @@ func (p *payload) newRebuild(targets layout.DiskMask, startStep StepStarter) *re
 	return r
 }
 
-// pendingStripe is a stripe that a node may be decoding. result is nil if none is.
-type pendingStripe struct {
-	stripe erasure.Stripe
+// pendingRun is a run of stripes that a node may be decoding. result is nil if none is.
+type pendingRun struct {
+	stored *storedSegment
+	run    erasure.Stripe
 	result chan blockResult
 }
 
-func (r *rebuild) rebuildSegment(ctx context.Context, stored *storedSegment, writer *shardWriter) error {
-	stored.dropped = writer.live
-	code := r.store.getCode(stored.segment)
-	var window []pendingStripe
-	for offset := int64(0); offset < stored.size || len(window) > 0; window = window[1:] {
-		for ; offset < stored.size && len(window) < decodeWindow; offset += int64(code.GetStripeSize()) {
-			pending, err := r.startDecoding(ctx, stored, code.FindStripe(stored.size, offset))
-			if err != nil {
+// listRuns cuts segments into runs of about 1 MiB of each shard. A source then takes one call, wake-up and seek for all of them.
+func (r *rebuild) listRuns(segments []storedSegment) iter.Seq[pendingRun] {
+	stripeCount := min(max(r.store.layout.SetSize()/2, 1), maxDecodedRunStripes)
+	return func(yield func(pendingRun) bool) {
+		for index := range segments {
+			stored := &segments[index]
+			for offset := int64(0); offset < stored.size; {
+				run := r.store.getCode(stored.segment).FindRun(stored.size, offset, stripeCount)
+				if offset += int64(run.GetRunSize()); !yield(pendingRun{stored: stored, run: run}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// rebuildSegments writes the files of segments to the disks in r.live, and drops those that fail.
+func (r *rebuild) rebuildSegments(ctx context.Context, segments []storedSegment) error {
+	var window []pendingRun
+	for pending := range r.listRuns(segments) {
+		if len(window) == decodeWindow {
+			if err := r.writeRun(ctx, window[0]); err != nil {
 				return err
 			}
-			window = append(window, pending)
+			window = window[1:]
 		}
-		blocks, err := r.finishDecoding(ctx, stored, window[0], writer.live)
-		if err != nil {
+		pending.stored.dropped = r.live
+		if err := r.startDecoding(ctx, &pending); err != nil {
 			return err
 		}
-		if err := writer.write(ctx, window[0].stripe, blocks, func() { releaseBlocks(blocks) }); err != nil {
+		window = append(window, pending)
+	}
+	for _, pending := range window {
+		if err := r.writeRun(ctx, pending); err != nil {
 			return err
 		}
 	}
-	return writer.flush(ctx)
+	return r.flushWriter(ctx)
 }
 
-// selectDecoder returns a random one of decoders whose disk and node seem to work. There is none for a stripe that
+// flushWriter waits for the writes in progress.
+func (r *rebuild) flushWriter(ctx context.Context) error {
+	if r.writer == nil {
+		return nil
+	}
+	if err := r.writer.flush(ctx); err != nil {
+		return err
+	}
+	if r.live != r.writer.live {
+		r.live, r.cause = r.writer.live, errors.Join(fmt.Errorf("a disk was dropped from segment %d", r.writer.file.Index), r.writer.cause)
+	}
+	return nil
+}
+
+// writeRun writes what another node has decoded, if that is intact. Otherwise it decodes each stripe itself.
+func (r *rebuild) writeRun(ctx context.Context, pending pendingRun) error {
+	// A disk writes one block of a payload at a time, so a queue of runs would only take the memory that uploads need there.
+	if err := r.flushWriter(ctx); err != nil {
+		return err
+	}
+	if file := pending.stored.file; r.writer == nil || r.writer.file != file {
+		r.writer = &shardWriter{store: r.store, set: r.set, key: r.key, file: file, isRebuild: true, live: r.live, minCount: 1, sufficientCount: r.live.Count()}
+	}
+	if blocks := r.receiveRun(ctx, pending); blocks != nil {
+		return r.writer.write(ctx, pending.run, blocks, func() { releaseBlocks(blocks) })
+	}
+	for _, stripe := range pending.run.SplitRun() {
+		uncountedBytes := stripe.Size
+		if pending.result != nil {
+			uncountedBytes = 0
+		}
+		blocks, err := r.decodeStripe(ctx, pending.stored, stripe, uncountedBytes)
+		if err != nil {
+			return err
+		}
+		if err := r.writer.write(ctx, stripe, blocks, func() { releaseBlocks(blocks) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectDecoder returns the next one of decoders whose disk and node seem to work. There is none for a stripe that
 // seems unreadable, because the attempt would be repeated locally, and a bad sector is slow to read.
 func (r *rebuild) selectDecoder(stored *storedSegment) (_ layout.DiskIndex, found bool) {
 	sources := r.store.client.ReadHealth.GetHealthy(r.set) &^ stored.dropped &^ layout.DiskMask(r.avoided.Load())
@@ -138,21 +212,37 @@ func (r *rebuild) selectDecoder(stored *storedSegment) (_ layout.DiskIndex, foun
 		return 0, false
 	}
 	candidates := slices.Collect((sources & r.decoders).All())
-	return candidates[rand.IntN(len(candidates))], true
+	return candidates[r.store.delegatedRunCount.Add(1)%uint32(len(candidates))], true
 }
 
-func (r *rebuild) startDecoding(ctx context.Context, stored *storedSegment, stripe erasure.Stripe) (pendingStripe, error) {
+func (r *rebuild) countDecoderNodes() int {
+	var nodes []layout.NodeIndex
+	for index := range r.decoders.All() {
+		nodes = append(nodes, r.store.layout.GetNode(r.getDisk(index)))
+	}
+	slices.Sort(nodes)
+	return len(slices.Compact(nodes))
+}
+
+// startDecoding sets pending.result, unless no other node can decode the run.
+func (r *rebuild) startDecoding(ctx context.Context, pending *pendingRun) error {
+	stored, stripeCount := pending.stored, 1+pending.run.FollowingCount
 	decoder, found := r.selectDecoder(stored)
 	if !found {
-		return pendingStripe{stripe: stripe}, nil
+		return nil
 	}
-	step, err := r.startStep(ctx, stripe.Size)
+	weight := int64(stripeCount * max(fullDecoderNodeCount/r.countDecoderNodes(), 1))
+	if err := r.store.delegatedStripes.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	step, err := r.startStep(ctx, pending.run.GetRunSize())
 	if err != nil {
-		return pendingStripe{}, err
+		r.store.delegatedStripes.Release(weight)
+		return err
 	}
 	request := &diskapi.DecodeBlockRequest{
 		Key: r.key, Record: r.stored, SegmentIndex: stored.file.Index, SegmentSize: stored.size, DataShards: stored.dataShards, Seed: stored.seed,
-		Offset: stripe.Offset, Avoided: layout.DiskMask(r.avoided.Load()), Reported: layout.DiskMask(r.reported.Load()),
+		Offset: pending.run.Offset, StripeCount: stripeCount, Avoided: layout.DiskMask(r.avoided.Load()), Reported: layout.DiskMask(r.reported.Load()),
 	}
 	for index := range stored.dropped.All() {
 		request.Target = r.getDisk(index)
@@ -160,6 +250,7 @@ func (r *rebuild) startDecoding(ctx context.Context, stored *storedSegment, stri
 	result := make(chan blockResult, 1)
 	diskapi.DecodeBlock.Start(r.store.client.Transport, r.store.layout.GetNode(r.getDisk(decoder)), request, func(reply *diskapi.DecodeBlockReply, err error) {
 		step.Finish()
+		r.store.delegatedStripes.Release(weight)
 		if err != nil {
 			result <- blockResult{disk: decoder, err: err}
 			return
@@ -168,28 +259,36 @@ func (r *rebuild) startDecoding(ctx context.Context, stored *storedSegment, stri
 		r.reported.Or(uint32(reply.Reported))
 		result <- blockResult{disk: decoder, data: reply.Data}
 	})
-	return pendingStripe{stripe, result}, nil
+	pending.result = result
+	return nil
 }
 
-// finishDecoding returns the blocks of targets. Unless another node has sent one that is intact, it decodes them itself.
-func (r *rebuild) finishDecoding(ctx context.Context, stored *storedSegment, pending pendingStripe, targets layout.DiskMask) (erasure.Blocks, error) {
-	stripe, uncountedBytes := pending.stripe, pending.stripe.Size
-	if pending.result != nil {
-		select {
-		case result := <-pending.result:
-			blocks := make(erasure.Blocks, r.store.layout.SetSize())
-			for target := range stored.dropped.All() {
-				if result.err == nil {
-					blocks[target], result.err = stripe.Verify(target, result.data)
-				}
-			}
+// receiveRun returns the verified blocks that another node has decoded, or nil.
+func (r *rebuild) receiveRun(ctx context.Context, pending pendingRun) erasure.Blocks {
+	if pending.result == nil {
+		return nil
+	}
+	select {
+	case result := <-pending.result:
+		blocks := make(erasure.Blocks, r.store.layout.SetSize())
+		for target := range pending.stored.dropped.All() {
 			if result.err == nil {
-				return blocks, nil
+				blocks[target], result.err = pending.run.Verify(target, result.data)
 			}
-			r.decoders, uncountedBytes = r.decoders.Without(result.disk), 0
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
 		}
+		if result.err == nil {
+			return blocks
+		}
+		r.decoders = r.decoders.Without(result.disk)
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// decodeStripe returns the blocks of the writer's disks.
+func (r *rebuild) decodeStripe(ctx context.Context, stored *storedSegment, stripe erasure.Stripe, uncountedBytes int) (erasure.Blocks, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
 	}
 	step, err := r.startStep(ctx, uncountedBytes)
 	if err != nil {
@@ -197,9 +296,9 @@ func (r *rebuild) finishDecoding(ctx context.Context, stored *storedSegment, pen
 	}
 	defer step.Finish()
 	deadline := time.Now().Add(min(time.Since(r.startTime), maxRebuildRetryTime).Truncate(rebuildRetryInterval))
-	blocks, err := r.readStripe(ctx, stored, stripe, targets)
+	blocks, err := r.readStripe(ctx, stored, stripe, r.writer.live)
 	for errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrShardsLost) && time.Now().Before(deadline) && timing.Sleep(ctx, rebuildRetryInterval) {
-		blocks, err = r.readStripe(ctx, stored, stripe, targets)
+		blocks, err = r.readStripe(ctx, stored, stripe, r.writer.live)
 	}
 	return blocks, err
 }
