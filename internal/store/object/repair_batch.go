@@ -6,6 +6,7 @@ import (
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/record"
+	"shardwalk/internal/replication/walk"
 )
 
 // PayloadCopies has, by disk index, what the disks of a set returned of one payload, or nil. The copies are not verified.
@@ -45,6 +46,19 @@ func (s *Store) FetchPayloads(ctx context.Context, target layout.DiskID, writeID
 		}
 	}
 	return copies
+}
+
+// fetchHeader tries to get the header of a payload without inline shards from one disk other than targets, which saves
+// a call to each of the others.
+func (p *payload) fetchHeader(ctx context.Context, targets layout.DiskMask) {
+	ctx, cancel := context.WithTimeout(ctx, firstFetchTimeout)
+	defer cancel()
+	if headers := p.store.fetchHeaders(ctx, p.set, targets, []walk.Entry{{Record: p.stored}}); len(headers) == 1 {
+		header, err := decodeHeader(headers[0], &p.stored, p.store.layout.SetSize())
+		if err == nil && header.inlineDataShards == 0 {
+			p.header, p.hasHeader = header, true
+		}
+	}
 }
 
 func addCopies(copies []PayloadCopies, disk layout.DiskIndex, reply *diskapi.ReadPayloadHeadersReply) (addedCount int) {
