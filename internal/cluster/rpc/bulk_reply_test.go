@@ -57,8 +57,8 @@ func TestBulkRepliesChangeOwnerWithoutCopies(t *testing.T) {
 					t.Errorf("size=%d, node=%d: the reply or its predecessor differs from its request, error=%v", len(*request), node, err)
 					return
 				}
-				if node != 0 && len(*request) > tlsRecordBytes && reply.isCopied {
-					t.Errorf("size=%d: a remote reply was decoded with UnmarshalMsg", len(*request))
+				if len(*request) > tlsRecordBytes && reply.isCopied {
+					t.Errorf("size=%d, node=%d: the reply was decoded with UnmarshalMsg", len(*request), node)
 				}
 				ReleaseBytes(held)
 				held, expectedHeld = reply.data, *request
