@@ -14,10 +14,13 @@ func (z *DecodeBlockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Data.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Avoided))
 	o = msgp.AppendUint32(o, uint32(z.Reported))
@@ -36,28 +39,41 @@ func (z *DecodeBlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	bts, err = z.Data.UnmarshalMsg(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Data")
+		err = msgp.WrapError(err, "Runs")
 		return
 	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]Block, zb0002)
+	}
+	for za0001 := range z.Runs {
+		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Avoided")
+			err = msgp.WrapError(err, "Runs", za0001)
 			return
 		}
-		z.Avoided = layout.DiskMask(zb0002)
 	}
 	{
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Avoided")
+			return
+		}
+		z.Avoided = layout.DiskMask(zb0003)
+	}
+	{
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "Reported")
 			return
 		}
-		z.Reported = layout.DiskMask(zb0003)
+		z.Reported = layout.DiskMask(zb0004)
 	}
 	o = bts
 	return
@@ -65,20 +81,21 @@ func (z *DecodeBlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DecodeBlockReply) Msgsize() (s int) {
-	s = 1 + z.Data.Msgsize() + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *DecodeBlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o, err = (*wireDiskID)(&z.Target).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
+	// array header, size 12
+	o = append(o, 0x9c)
+	o = msgp.AppendUint16(o, uint16(z.Set))
+	o = msgp.AppendUint32(o, uint32(z.Targets))
 	o = msgp.AppendString(o, string(z.Key))
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
@@ -104,23 +121,36 @@ func (z *DecodeBlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	bts, err = (*wireDiskID)(&z.Target).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	{
-		var zb0002 string
-		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Set")
+			return
+		}
+		z.Set = layout.SetIndex(zb0002)
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Targets")
+			return
+		}
+		z.Targets = layout.DiskMask(zb0003)
+	}
+	{
+		var zb0004 string
+		zb0004, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Key")
 			return
 		}
-		z.Key = record.Key(zb0002)
+		z.Key = record.Key(zb0004)
 	}
 	bts, err = z.Record.UnmarshalMsg(bts)
 	if err != nil {
@@ -158,22 +188,22 @@ func (z *DecodeBlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Avoided")
 			return
 		}
-		z.Avoided = layout.DiskMask(zb0003)
+		z.Avoided = layout.DiskMask(zb0005)
 	}
 	{
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Reported")
 			return
 		}
-		z.Reported = layout.DiskMask(zb0004)
+		z.Reported = layout.DiskMask(zb0006)
 	}
 	o = bts
 	return
@@ -181,6 +211,6 @@ func (z *DecodeBlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DecodeBlockRequest) Msgsize() (s int) {
-	s = 1 + (*wireDiskID)(&z.Target).Msgsize() + msgp.StringPrefixSize + len(string(z.Key)) + z.Record.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.Uint16Size + msgp.Uint32Size + msgp.StringPrefixSize + len(string(z.Key)) + z.Record.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }

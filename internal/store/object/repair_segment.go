@@ -26,8 +26,8 @@ const (
 	// maxDelegatedStripes bounds what other nodes decode at once for one node, and so their memory and queues. Fewer than
 	// fullDecoderNodeCount nodes get a part of it. journal/decisions/growth/rebuild-runs.md has the measurements.
 	maxDelegatedStripes, fullDecoderNodeCount = 128, 8
-	// decodeWindow is the number of runs of one payload that other nodes decode at once.
-	decodeWindow = 4
+	// decodeWindow is the number of runs of one payload that other nodes decode at once. Several targets share it, down to minDecodeWindow.
+	decodeWindow, minDecodeWindow = 4, 2
 	// A rebuild waits for an unreachable source for as long as it has run so far, up to maxRebuildRetryTime.
 	maxRebuildRetryTime, rebuildRetryInterval = time.Minute, time.Second
 )
@@ -43,41 +43,43 @@ func (s *Store) Register(mux *rpc.Mux) {
 			defer cancel()
 			reply, err := s.decodeBlock(ctx, request)
 			if respond(reply, err); err == nil {
-				reply.Data.Release()
+				for _, run := range reply.Runs {
+					run.Release()
+				}
 			}
 		}()
 	})
 }
 
 func (s *Store) decodeBlock(ctx context.Context, request *diskapi.DecodeBlockRequest) (*diskapi.DecodeBlockReply, error) {
-	target := request.Target
-	if !s.layout.GetPlacement().IsServing(target.Set) {
-		return nil, fmt.Errorf("%w: set %d does not serve", diskapi.ErrMoving, target.Set)
+	set, targets := request.Set, request.Targets
+	if !s.layout.GetPlacement().IsServing(set) {
+		return nil, fmt.Errorf("%w: set %d does not serve", diskapi.ErrMoving, set)
 	}
-	if !s.layout.AllDisks().Has(target.Index) || request.DataShards < 1 || request.DataShards > s.layout.SetSize() || request.Offset < 0 || request.Offset >= request.SegmentSize ||
+	if targets&^s.layout.AllDisks() != 0 || request.DataShards < 1 || request.DataShards > s.layout.SetSize() || request.Offset < 0 || request.Offset >= request.SegmentSize ||
 		request.StripeCount < 1 || request.StripeCount > maxDecodedRunStripes {
-		return nil, fmt.Errorf("%w: target=%v, dataShards=%d, offset=%d, stripeCount=%d, segmentSize=%d",
-			rpc.ErrBadRequest, target, request.DataShards, request.Offset, request.StripeCount, request.SegmentSize)
+		return nil, fmt.Errorf("%w: targets=%#x, dataShards=%d, offset=%d, stripeCount=%d, segmentSize=%d",
+			rpc.ErrBadRequest, targets, request.DataShards, request.Offset, request.StripeCount, request.SegmentSize)
 	}
-	source := &shardSource{store: s, set: target.Set, key: request.Key, stored: request.Record, local: s.selectLocalDisks(target.Set)}
+	source := &shardSource{store: s, set: set, key: request.Key, stored: request.Record, local: s.selectLocalDisks(set)}
 	source.avoided.Store(uint32(request.Avoided))
 	source.reported.Store(uint32(request.Reported))
 	stored := &storedSegment{
-		segment: segment{size: request.SegmentSize, dataShards: request.DataShards, seed: request.Seed}, set: target.Set,
-		file: diskapi.SegmentID{WriteID: request.Record.Version.WriteID, Index: request.SegmentIndex}, dropped: layout.DiskMask(0).With(target.Index),
+		segment: segment{size: request.SegmentSize, dataShards: request.DataShards, seed: request.Seed}, set: set,
+		file: diskapi.SegmentID{WriteID: request.Record.Version.WriteID, Index: request.SegmentIndex}, dropped: targets,
 	}
-	stripe := s.getCode(stored.segment).FindRun(stored.size, request.Offset, request.StripeCount)
-	blocks, err := source.readStripe(ctx, stored, stripe, stored.dropped)
+	run := s.getCode(stored.segment).FindRun(stored.size, request.Offset, request.StripeCount)
+	blocks, err := source.readStripe(ctx, stored, run, targets)
 	if err != nil {
 		return nil, err
 	}
-	decoded := blocks[target.Index]
-	blocks[target.Index] = nil
-	releaseBlocks(blocks)
-	return &diskapi.DecodeBlockReply{
-		Data:    stripe.AppendStored(decoded[:0], target.Index, decoded),
-		Avoided: layout.DiskMask(source.avoided.Load()), Reported: layout.DiskMask(source.reported.Load()),
-	}, nil
+	defer releaseBlocks(blocks)
+	reply := &diskapi.DecodeBlockReply{Avoided: layout.DiskMask(source.avoided.Load()), Reported: layout.DiskMask(source.reported.Load())}
+	for target := range targets.All() {
+		reply.Runs = append(reply.Runs, run.AppendStored(blocks[target][:0], target, blocks[target]))
+		blocks[target] = nil
+	}
+	return reply, nil
 }
 
 func (s *Store) selectLocalDisks(set layout.SetIndex) (local layout.DiskMask) {
@@ -106,20 +108,20 @@ type rebuild struct {
 // newRebuild delegates only the usual case, so that a failure or a second source has a single implementation.
 func (p *payload) newRebuild(targets layout.DiskMask, startStep StepStarter) *rebuild {
 	r := &rebuild{payload: p, startStep: startStep, startTime: time.Now(), live: targets}
-	if startStep == nil {
-		r.startStep = func(context.Context, int) (background.Step, error) { return background.Step{}, nil }
-	}
-	if targets.Count() == 1 && p.parent == nil && !p.isUncommitted {
+	if p.parent == nil && !p.isUncommitted {
 		r.decoders = p.store.layout.AllDisks() &^ targets
 	}
 	return r
 }
 
-// pendingRun is a run of stripes that a node may be decoding. result is nil if none is.
+// pendingRun is a run of stripes that a node may be decoding.
 type pendingRun struct {
 	stored *storedSegment
 	run    erasure.Stripe
-	result chan blockResult
+	// reply is nil unless the node of decoder decodes the blocks of targets. It receives nil if that fails.
+	reply   chan *diskapi.DecodeBlockReply
+	decoder layout.DiskIndex
+	targets layout.DiskMask
 }
 
 // listRuns cuts segments into runs of about 1 MiB of each shard. A source then takes one call, wake-up and seek for all of them.
@@ -142,7 +144,7 @@ func (r *rebuild) listRuns(segments []storedSegment) iter.Seq[pendingRun] {
 func (r *rebuild) rebuildSegments(ctx context.Context, segments []storedSegment) error {
 	var window []pendingRun
 	for pending := range r.listRuns(segments) {
-		if len(window) == decodeWindow {
+		if len(window) >= max(decodeWindow/r.live.Count(), minDecodeWindow) {
 			if err := r.writeRun(ctx, window[0]); err != nil {
 				return err
 			}
@@ -190,7 +192,7 @@ func (r *rebuild) writeRun(ctx context.Context, pending pendingRun) error {
 	}
 	for _, stripe := range pending.run.SplitRun() {
 		uncountedBytes := stripe.Size
-		if pending.result != nil {
+		if pending.reply != nil {
 			uncountedBytes = 0
 		}
 		blocks, err := r.decodeStripe(ctx, pending.stored, stripe, uncountedBytes)
@@ -224,7 +226,7 @@ func (r *rebuild) countDecoderNodes() int {
 	return len(slices.Compact(nodes))
 }
 
-// startDecoding sets pending.result, unless no other node can decode the run.
+// startDecoding sets pending.reply, unless no other node can decode the run.
 func (r *rebuild) startDecoding(ctx context.Context, pending *pendingRun) error {
 	stored, stripeCount := pending.stored, 1+pending.run.FollowingCount
 	decoder, found := r.selectDecoder(stored)
@@ -241,48 +243,51 @@ func (r *rebuild) startDecoding(ctx context.Context, pending *pendingRun) error 
 		return err
 	}
 	request := &diskapi.DecodeBlockRequest{
-		Key: r.key, Record: r.stored, SegmentIndex: stored.file.Index, SegmentSize: stored.size, DataShards: stored.dataShards, Seed: stored.seed,
+		Set: r.set, Targets: r.live, Key: r.key, Record: r.stored, SegmentIndex: stored.file.Index, SegmentSize: stored.size, DataShards: stored.dataShards, Seed: stored.seed,
 		Offset: pending.run.Offset, StripeCount: stripeCount, Avoided: layout.DiskMask(r.avoided.Load()), Reported: layout.DiskMask(r.reported.Load()),
 	}
-	for index := range stored.dropped.All() {
-		request.Target = r.getDisk(index)
-	}
-	result := make(chan blockResult, 1)
+	result := make(chan *diskapi.DecodeBlockReply, 1)
 	diskapi.DecodeBlock.Start(r.store.client.Transport, r.store.layout.GetNode(r.getDisk(decoder)), request, func(reply *diskapi.DecodeBlockReply, err error) {
 		step.Finish()
-		r.store.delegatedStripes.Release(weight)
-		if err != nil {
-			result <- blockResult{disk: decoder, err: err}
-			return
+		if r.store.delegatedStripes.Release(weight); err == nil {
+			r.avoided.Or(uint32(reply.Avoided))
+			r.reported.Or(uint32(reply.Reported))
 		}
-		r.avoided.Or(uint32(reply.Avoided))
-		r.reported.Or(uint32(reply.Reported))
-		result <- blockResult{disk: decoder, data: reply.Data}
+		result <- reply
 	})
-	pending.result = result
+	pending.reply, pending.decoder, pending.targets = result, decoder, r.live
 	return nil
 }
 
 // receiveRun returns the verified blocks that another node has decoded, or nil.
 func (r *rebuild) receiveRun(ctx context.Context, pending pendingRun) erasure.Blocks {
-	if pending.result == nil {
+	if pending.reply == nil {
 		return nil
 	}
 	select {
-	case result := <-pending.result:
-		blocks := make(erasure.Blocks, r.store.layout.SetSize())
-		for target := range pending.stored.dropped.All() {
-			if result.err == nil {
-				blocks[target], result.err = pending.run.Verify(target, result.data)
-			}
-		}
-		if result.err == nil {
+	case reply := <-pending.reply:
+		if blocks := r.verifyRun(pending, reply); blocks != nil {
 			return blocks
 		}
-		r.decoders = r.decoders.Without(result.disk)
+		r.decoders = r.decoders.Without(pending.decoder)
 	case <-ctx.Done():
 	}
 	return nil
+}
+
+// verifyRun returns nil unless reply has intact blocks for all targets.
+func (r *rebuild) verifyRun(pending pendingRun, reply *diskapi.DecodeBlockReply) erasure.Blocks {
+	if reply == nil || len(reply.Runs) != pending.targets.Count() {
+		return nil
+	}
+	blocks := make(erasure.Blocks, r.store.layout.SetSize())
+	for position, target := range slices.Collect(pending.targets.All()) {
+		var err error
+		if blocks[target], err = pending.run.Verify(target, reply.Runs[position]); err != nil {
+			return nil
+		}
+	}
+	return blocks
 }
 
 // decodeStripe returns the blocks of the writer's disks.
