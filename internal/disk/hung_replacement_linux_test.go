@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +46,44 @@ func TestNewDriveIsOpenedInPlaceOfAHungOne(t *testing.T) {
 		mounttest.Unmount(t, path)
 		thaw()
 		<-hung.stopped
+	})
+}
+
+// The root directory makes no call that hangs, so it is opened on the new drive like after any other replacement.
+func TestNewDriveIsOpenedInPlaceOfOneThatHangsOnlyInASubdirectory(t *testing.T) {
+	mounttest.RunInNamespace(t, func(t *testing.T) {
+		path, pipePath := t.TempDir(), filepath.Join(t.TempDir(), "pipe")
+		mounttest.MountTmpfs(t, path, testVolumeBytes, 1024)
+		f := newHostFixture(t, vfs.Default, path)
+		f.options.StateDirectory = filepath.Join(t.TempDir(), "state")
+		f.openHost()
+		defer f.closeHost()
+		table := f.options.Layout.GetPlacement().NewSuccessor()
+		child := layout.Set{ID: 1, Range: table.Sets[0].Range, Disks: slices.Clone(table.Sets[0].Disks)}
+		child.Disks[0].Origin = child.ID
+		table.NextSet, table.Moves = 2, []layout.Move{{Parent: table.Sets[0], Children: []layout.Set{child}}}
+		f.requireSuccess(errors.Join(f.options.Layout.AdoptTable(table), syscall.Mkfifo(pipePath, 0o600)))
+		openMovedDisk := func() (moved *Disk) {
+			f.waitUntil("the moved disk is open", func() bool {
+				moved, _ = f.host.OpenStoredDisk(layout.DiskID{Set: child.ID})
+				return moved != nil
+			})
+			return moved
+		}
+		hung, replaced := openMovedDisk(), f.host.GetReplacementSignal(0)
+		hung.tasks.startTask(func(error) {
+			if pipe, err := hung.fileSystem.Open(pipePath); err == nil { // It blocks until the pipe has a writer.
+				_ = pipe.Close()
+			}
+		})
+		f.waitUntil("the subdirectory counts as hung", func() bool { return hung.directory.checkResponsive() != nil })
+		mounttest.MountTmpfs(t, path, testVolumeBytes, 1024)
+		moved := openMovedDisk()
+		<-replaced
+		requireEqual(t, "the disk is a new one", moved != hung, true)
+		f.requireSuccess(os.WriteFile(pipePath, nil, 0o600))
+		<-hung.directory.stopped
+		f.requireSuccess(moved.verifyDirectory())
 	})
 }
 

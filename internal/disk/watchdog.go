@@ -43,6 +43,11 @@ func (h *Host) watchDirectory(watched *directory) {
 		case duration > hangThreshold && h.options.subdirectoryID == nil && watched.fileSystem.FindRootMount().Replaces(stalledMount):
 			h.replaceDirectory(watched)
 			return
+		case duration > hangThreshold && h.options.signalReplacement != nil && watched.fileSystem.FindRootMount().Replaces(stalledMount):
+			// The root directory may have no call that hangs. OpenStoredDisk starts the successor.
+			watched.fileSystem.Detach()
+			h.options.signalReplacement()
+			return
 		case duration == hangThreshold:
 			h.mutex.Lock()
 			if watched.disk != nil {
@@ -65,7 +70,7 @@ func (h *Host) replaceDirectory(hung *directory) {
 	if h.subdirectories.abandonDrive(hung); h.ctx.Err() != nil {
 		return
 	}
-	defer close(hung.replaced)
+	defer h.signalReplacement(hung)
 	successor := h.newDirectory(hung.path, hung.defaultID)
 	h.options.Logger.Info("another drive is mounted in place of one that does not respond", "disk", hung.path)
 	h.mutex.Lock()
@@ -77,10 +82,20 @@ func (h *Host) replaceDirectory(hung *directory) {
 // GetReplacementSignal returns a channel that is closed once another drive has replaced the hung one at the given index
 // of HostOptions.Paths. Whatever is blocked on the old drive must then be started again.
 func (h *Host) GetReplacementSignal(driveIndex int) <-chan struct{} {
-	if directories := h.listDirectories(); driveIndex < len(directories) {
-		return directories[driveIndex].replaced
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if driveIndex < len(h.directories) {
+		return h.directories[driveIndex].replaced
 	}
 	return nil
+}
+
+// signalReplacement closes the channels that GetReplacementSignal has returned for root.
+func (h *Host) signalReplacement(root *directory) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	close(root.replaced)
+	root.replaced = make(chan struct{})
 }
 
 // getStallDuration returns a lower bound of the age of the directory's oldest file system call.
