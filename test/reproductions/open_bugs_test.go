@@ -10,7 +10,7 @@ var openBugIDs = []string{
 	"delays-3", "delays-4", "delays-4b", "commits-2c",
 	"syncs-2b", "syncs-3b", "syncs-4", "syncs-5b", "syncs-6", "syncs-7", "syncs-8", "syncs-9", "transfers-4",
 	"volumes-3b", "owners-6",
-	"faults-4", "operators-2", "operators-9", "retests-3", "retests-4", "closings-2",
+	"operators-2", "operators-9", "retests-3", "retests-4", "closings-2",
 	"blocks-4",
 	"failover-6",
 	"limits-3",

@@ -24,6 +24,7 @@
 | [durability-2](durability-2.md) | an unmount during an open made the node panic |
 | [evicted-boots](evicted-boots.md) | Evicted boots: an intact disk counted as an older copy, and an older copy as intact |
 | [faults-2](faults-2.md) | a drive that hung during a scrub kept its node from stopping |
+| [faults-4](faults-4.md) | one hung read kept the replacement of an added node's drive from healing |
 | [formats-1](formats-1.md) | earlier releases open disks that they cannot read |
 | [formats-2](formats-2.md) | a backup that was refreshed after a replacement and a kill does not restore |
 | [formats-3](formats-3.md) | a backup of 0.2.0 or earlier over later files of that release is not refused |
