@@ -18,3 +18,4 @@
 | [full-rig-0.4.0](full-rig-0.4.0.md) | The wave and 200 real jobs on 40 million objects, with the code of 0.4.0. |
 | [targets-0.4.0](targets-0.4.0.md) | The targets of 0.4.0, met and missed. |
 | [cost-of-fixes-0.5.0](cost-of-fixes-0.5.0.md) | Plain requests and the wave after the first fixes of 0.4.0's bugs. |
+| [idle-client-cores](idle-client-cores.md) | Why a fifth of a client's cores is idle in the proxied wave. |
