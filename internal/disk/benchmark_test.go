@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"crypto/md5"
 	cryptorand "crypto/rand"
 	"errors"
@@ -208,4 +209,37 @@ func BenchmarkRead(b *testing.B) {
 			})
 		})
 	}
+}
+
+// BenchmarkCatchUp fills a blank disk with records in key order, whose write ids are scattered. It includes all compactions.
+func BenchmarkCatchUp(b *testing.B) {
+	const recordCount, pageSize = 1_670_000, 2048
+	random, changes, now := rand.New(rand.NewPCG(1, 1)), make([]diskapi.Change, recordCount), time.Now()
+	for index := range changes {
+		id := record.NewWriteID(now.Add(-time.Duration(random.Int64N(int64(time.Hour)))))
+		changes[index] = diskapi.Change{Key: newBenchmarkKey(random), Record: record.Record{
+			Kind: record.KindObject, Version: record.Version{Counter: uint64(id.GetUnixMillis()), WriteID: id},
+			Summary: record.Summary{ETag: md5.Sum(id[:]), ModifiedMillis: id.GetUnixMillis(), Size: 64},
+		}}
+	}
+	slices.SortFunc(changes, func(first, second diskapi.Change) int { return cmp.Compare(first.Key, second.Key) })
+	report := measureCPU(b)
+	for range b.N {
+		f := newHostFixture(b, vfs.Default, b.TempDir())
+		f.options.CacheBytes = 32 << 20
+		f.openHost()
+		d, startTime := f.getDisk(), readCPUTime(b)
+		f.mutate(func(b *batch) { b.editState().WasComplete = false })
+		for page := range slices.Chunk(changes, pageSize) {
+			f.requireSuccess(f.host.StoreCatchUpRecords(b.Context(), d.id, d.view.Load().state.BootID, page, true))
+		}
+		b.ReportMetric(float64(readCPUTime(b)-startTime)/recordCount, "cpu-ns/record-until-vote")
+		f.startVoting()
+		metrics := waitForCompactions(d)
+		b.ReportMetric(float64(metrics.Total().TableBytesCompacted)/recordCount, "compacted-B/record")
+		b.ReportMetric(float64(metrics.Total().TableBytesFlushed)/recordCount, "flushed-B/record")
+		b.Log(metrics)
+		f.closeHost()
+	}
+	report(b.N*recordCount, "record")
 }

@@ -11,11 +11,16 @@ import (
 	"shardwalk/internal/store/erasure"
 )
 
-// NewPayloadEncoder returns a function that returns the payload of a small object on one disk.
-func NewPayloadEncoder(cluster *layout.Layout, index layout.DiskIndex) func(id record.WriteID, body []byte) diskapi.Payload {
+// NewPayloadEncoder returns a function that returns the payloads of a small object, one for each disk of its set.
+func NewPayloadEncoder(cluster *layout.Layout) func(id record.WriteID, body []byte) []diskapi.Payload {
 	store := &Store{layout: cluster, codec: erasure.NewCodec(cluster.SetSize())}
-	return func(id record.WriteID, body []byte) diskapi.Payload {
-		payload, _ := store.encodeInline(id, &payloadHeader{inlineDataShards: store.getMinDataShards()}, bytes.NewBuffer(body))(index)
-		return payload
+	return func(id record.WriteID, body []byte) []diskapi.Payload {
+		getPayload := store.encodeInline(id, &payloadHeader{inlineDataShards: store.getMinDataShards()}, bytes.NewBuffer(body))
+		payloads := make([]diskapi.Payload, cluster.SetSize())
+		for index := range cluster.AllDisks().All() {
+			payloads[index], _ = getPayload(index)
+			payloads[index].Shard = bytes.Clone(payloads[index].Shard) // The next call overwrites it.
+		}
+		return payloads
 	}
 }
