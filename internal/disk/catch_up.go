@@ -156,6 +156,9 @@ func (h *Host) storeCatchUpPart(ctx context.Context, id layout.DiskID, bootID ui
 		if b.isIndexFull && b.disk.space.CountSmallFiles() < space.SmallBallastCount/2-1 {
 			return space.ConvertError(syscall.ENOSPC)
 		}
+		if isStored, err := b.storeNewRecords(changes); isStored || err != nil {
+			return err
+		}
 		for _, change := range changes {
 			// A source's change log may reach back to before it took over its parent's directory.
 			if b.disk.isOutOfRange(b.state, change.Key) {

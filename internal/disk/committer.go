@@ -176,6 +176,9 @@ func (d *Disk) countBatchedMutations(mutations []mutation) (count int) {
 
 func (d *Disk) runBatch(b *batch, mutations []mutation) {
 	err := d.commitMutations(b, mutations)
+	if err == nil && b.bulk.isActive {
+		err = d.containError(b.updateBulkLoad())
+	}
 	synced := d.view.Load()
 	for _, finish := range b.delayedFinishes {
 		finish(synced, err)
@@ -236,7 +239,10 @@ func (d *Disk) commitMutations(b *batch, mutations []mutation) error {
 		return err
 	}
 	if hasWrites {
-		d.syncLatency.add(d.applySlowdown(start))
+		// No client waits for a bulk load, whose large batches would otherwise make it yield to itself.
+		if latency := d.applySlowdown(start); !b.bulk.isActive {
+			d.syncLatency.add(latency)
+		}
 		d.batchCount.Add(1)
 		d.metrics.batches.Inc()
 		d.metrics.mutations.Add(float64(len(mutations)))

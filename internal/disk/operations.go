@@ -14,7 +14,7 @@ import (
 
 const sequenceSize = 8
 
-// maxIdleEntrySize is the capacity that batch.entry may keep between batches.
+// maxIdleEntrySize is the capacity that batch.entry may keep after a small batch.
 const maxIdleEntrySize = 512 << 10
 
 // operationKind is the first byte of an operation, which continues with a key and a value. Its values are part of
@@ -36,7 +36,7 @@ const (
 )
 
 func (b *batch) beginEntry() {
-	if cap(b.entry) > maxIdleEntrySize {
+	if cap(b.entry) > max(maxIdleEntrySize, 4*len(b.entry)) {
 		b.entry = nil
 	}
 	b.entry, b.changes = append(b.entry[:0], make([]byte, sequenceSize)...), nil

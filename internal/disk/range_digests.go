@@ -56,6 +56,13 @@ func (r *rangeDigests) noteReplacement(key record.Key, current, incoming *record
 	r.updates = append(r.updates, r.seed.NewUpdate(key, current, incoming))
 }
 
+// discard drops the ranges, and the result of their build.
+func (r *rangeDigests) discard() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.ranges, r.built, r.updates = nil, nil, nil
+}
+
 // publishBatch publishes the view of a batch that is in the index, unless next is nil, and updates the digests in the
 // same step. If they lagged, a walk could miss a write that a read has already found synced on this disk.
 func (d *Disk) publishBatch(next *view) (err error) {

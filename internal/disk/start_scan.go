@@ -38,20 +38,26 @@ func (p *scanPacer) admitRecord() bool {
 	return p.ctx.Err() == nil
 }
 
-// startRecordScan builds the range digests and the key filter in one background scan (journal/decisions/writes/small-writes.md). It runs
-// before the committer does, so each change is either visible to the scan or a later update, never both.
+// startRecordScan starts the first scanRecords of a boot.
 func (d *Disk) startRecordScan(b *batch) error {
+	d.digests.seed, d.digests.buildEnded = rangedigest.Seed(d.options.Layout.HashName(0, "range digests")), make(chan struct{})
+	return d.scanRecords(b, func() { close(d.digests.buildEnded) })
+}
+
+// scanRecords builds the range digests and the key filter in one background scan (journal/decisions/writes/small-writes.md), and
+// then calls onEnd. The disk must have no digests. No batch may be in progress, so that each change is either visible to
+// the scan or a later update, never both.
+func (d *Disk) scanRecords(b *batch, onEnd func()) error {
 	iterator, err := d.database.NewIter(keyspace.Record.GetBounds())
 	if err != nil {
 		return err
 	}
 	built := make(chan *rangedigest.Table, 1)
-	d.digests.buildEnded = make(chan struct{})
-	d.digests.seed, d.digests.built = rangedigest.Seed(d.options.Layout.HashName(0, "range digests")), built
+	d.digests.built = built
 	b.filters.building = d.newKeyFilter(b.liveRecords + b.tombstones)
 	filter, builder := b.filters.building, d.newRangeBuilder()
 	d.users.Go(func() {
-		defer close(d.digests.buildEnded)
+		defer onEnd()
 		pacer := d.newScanPacer()
 		defer pacer.Finish()
 		for valid := iterator.First(); valid && pacer.admitRecord(); valid = iterator.Next() {

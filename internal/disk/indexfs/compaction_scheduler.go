@@ -2,6 +2,7 @@ package indexfs
 
 import (
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -30,4 +31,50 @@ func (d repickingDatabase) Schedule(grant pebble.CompactionGrantHandle) (isStart
 		}
 	}()
 	return d.DBForCompaction.Schedule(grant)
+}
+
+// CompactionGate is a scheduler that starts no compaction while it is closed, not even a manual one. It is safe for concurrent use.
+type CompactionGate struct {
+	pebble.CompactionScheduler
+	isClosed atomic.Bool
+}
+
+// AddCompactionGate puts an open gate before the scheduler of options.
+func AddCompactionGate(options *pebble.Options) *CompactionGate {
+	gate := &CompactionGate{CompactionScheduler: options.Experimental.CompactionScheduler}
+	options.Experimental.CompactionScheduler = gate
+	return gate
+}
+
+// SetClosed closes or opens the gate. The database must be open, and the caller must not be one of its callbacks.
+func (g *CompactionGate) SetClosed(isClosed bool) {
+	if wasClosed := g.isClosed.Swap(isClosed); isClosed || !wasClosed {
+		return
+	}
+	// Pebble asks for no further grant after a refusal. The end of any grant starts the compaction that waits.
+	if isGranted, grant := g.CompactionScheduler.TrySchedule(); isGranted {
+		grant.Done()
+	}
+}
+
+// Register implements pebble.CompactionScheduler.
+func (g *CompactionGate) Register(goroutineCount int, database pebble.DBForCompaction) {
+	g.CompactionScheduler.Register(goroutineCount, gatedDatabase{database, g})
+}
+
+// TrySchedule implements pebble.CompactionScheduler.
+func (g *CompactionGate) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if g.isClosed.Load() {
+		return false, nil
+	}
+	return g.CompactionScheduler.TrySchedule()
+}
+
+type gatedDatabase struct {
+	pebble.DBForCompaction
+	gate *CompactionGate
+}
+
+func (d gatedDatabase) Schedule(grant pebble.CompactionGrantHandle) bool {
+	return !d.gate.isClosed.Load() && d.DBForCompaction.Schedule(grant)
 }
