@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -152,6 +153,7 @@ func (m *loadMeter) getLoad() background.Load {
 		return background.Load{}
 	}
 	load := m.summarizePolls(m.hasOwnClients(), disks.GetMeanSyncLatency())
+	load.CoreCount = runtime.GOMAXPROCS(0)
 	if peers := m.listPeers(); len(peers) > 0 {
 		for range pollsPerSample {
 			m.startPoll(peers[rand.IntN(len(peers))])

@@ -27,6 +27,8 @@ const (
 	ClassReclaim
 	// ClassScan only reads: scrubs and scans of the index.
 	ClassScan
+	// ClassCatchUp is the part of a catch-up that costs other nodes little. Its share grows with the node's cores.
+	ClassCatchUp
 	classCount
 )
 
@@ -34,7 +36,7 @@ const (
 var classes = [classCount]struct {
 	name   string
 	weight float64
-}{ClassRepair: {"repair", 6}, ClassMove: {"move", 4}, ClassReclaim: {"reclaim", 1}, ClassScan: {"scan", 0.5}}
+}{ClassRepair: {"repair", 6}, ClassMove: {"move", 4}, ClassReclaim: {"reclaim", 1}, ClassScan: {"scan", 0.5}, ClassCatchUp: {"catch_up", 6}}
 
 // journal/decisions/overload/background-scheduler.md has the measurements behind these.
 const (
@@ -59,6 +61,8 @@ type Load struct {
 	HasClients bool
 	// QueueDelay is the time that a call currently waits for cores, sockets and drives.
 	QueueDelay time.Duration
+	// CoreCount is the number of cores that the node may use. Zero counts as one.
+	CoreCount int
 }
 
 // Work describes the steps of one task.
@@ -79,6 +83,7 @@ type Scheduler struct {
 	// level is the share of a class with weight 1 while hasClients is set.
 	level      float64
 	hasClients bool
+	coreCount  int
 	// hasWaited is set if level has delayed a step since adjustTime.
 	hasWaited  bool
 	adjustTime time.Time
@@ -164,7 +169,7 @@ func (s *Scheduler) adjustLevel() {
 	load := s.getLoad()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch s.hasClients = load.HasClients; {
+	switch s.hasClients, s.coreCount = load.HasClients, load.CoreCount; {
 	case !load.HasClients:
 		s.level = minLevel // The first clients find the node idle.
 	case load.QueueDelay > targetDelay:
@@ -180,6 +185,9 @@ func (s *Scheduler) tryStart(work Work, arrivalTime time.Time) (Step, time.Durat
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	q, now, share := &s.queues[work.Class], time.Now(), s.level*classes[work.Class].weight
+	if work.Class == ClassCatchUp {
+		share *= float64(max(s.coreCount, 1))
+	}
 	q.payDebt(share, arrivalTime, now)
 	if !s.hasClients {
 		q.debt = 0

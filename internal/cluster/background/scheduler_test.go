@@ -52,6 +52,7 @@ func TestShareFollowsTheLoadAndTheRedundancy(t *testing.T) {
 		"clients without a delay":     {Load{HasClients: true}, Work{Class: ClassScan}, 8},
 		"a scan beside clients":       {saturatedLoad, Work{Class: ClassScan}, minLevel / 2},
 		"a repair beside clients":     {saturatedLoad, Work{Class: ClassRepair}, 6 * minLevel},
+		"a catch-up on 4 cores":       {Load{HasClients: true, QueueDelay: time.Second, CoreCount: 4}, Work{Class: ClassCatchUp}, 4 * 6 * minLevel},
 		"a repair without redundancy": {saturatedLoad, Work{Class: ClassRepair, LostRedundancy: 1}, 6 * minLevel * maxUrgency},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,7 @@ package heal
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"shardwalk/internal/cluster/layout"
 	"shardwalk/internal/disk/diskapi"
@@ -32,12 +33,14 @@ func (c *catchUp) newReader() *pageReader {
 // copyAllRecords compares every key from c.progress.nextKey with the sources.
 func (c *catchUp) copyAllRecords(ctx context.Context) error {
 	reader := c.newReader()
+	reader.reference = newMask(c.id.Index)
 	if c.own.State.WasComplete {
 		// After a restart of the whole set, each disk would otherwise be scanned by all others while it computes its digests.
 		if err := c.disks.WaitForRangeDigests(ctx, c.id); err != nil {
 			return err
 		}
-		reader.reference = newMask(c.id.Index)
+	} else if sources := c.sources.Without(c.id.Index); sources != 0 {
+		reader.selectRepresentatives(slices.Values([]layout.DiskMask{sources}))
 	}
 	err := reader.scanFrom(ctx, c.progress.nextKey, func(scanned *page) error {
 		if err := c.copyPage(ctx, scanned); err != nil {
@@ -47,7 +50,7 @@ func (c *catchUp) copyAllRecords(ctx context.Context) error {
 		if err := c.recordScannedPage(scanned.end); err != nil || scanned.end == keyspaceEnd || !scanned.hasRecordUpTo(c.progress.initialHighest) {
 			return err
 		}
-		return c.yieldToClients(ctx)
+		return c.yieldToClients(ctx, scanned.runCount)
 	})
 	c.cursors = c.getScannedCursors()
 	return err
@@ -109,7 +112,7 @@ func (c *catchUp) copyChanges(ctx context.Context, essential layout.DiskMask) er
 		}
 		// What clients have written since is copied at full speed, or the copy might never overtake them.
 		if isBehindRegistration {
-			if err := c.yieldToClients(ctx); err != nil {
+			if err := c.yieldToClients(ctx, c.sources.Count()); err != nil {
 				return err
 			}
 		}
@@ -201,6 +204,9 @@ func (c *catchUp) copyPage(ctx context.Context, read *page) error {
 		}
 	}
 	var changes []diskapi.Change
+	if !c.own.State.WasComplete {
+		changes = make([]diskapi.Change, 0, pageSize+pageSize/8) // A page ends with a whole digest range.
+	}
 	var counted []record.Answer
 	err := read.forEachKey(func(key []byte, answers []record.Answer) {
 		counted = c.selectAnswers(counted[:0], answers, authority, voters)

@@ -26,12 +26,15 @@ func (d *diskSupervisor) newScrubPacer(class background.Class) *background.Pacer
 }
 
 // yieldToClients precedes each page of a catch-up. It does not wait in a set without a quorum, whose clients wait for this disk.
-func (c *catchUp) yieldToClients(ctx context.Context) error {
+// readCount is the number of disks that have read the last page.
+func (c *catchUp) yieldToClients(ctx context.Context, readCount int) error {
 	voting := c.registered.selectDisks(isVoting)
 	absentCount := c.client.layout.SetSize() - (voting &^ c.client.selectSuspects(voting)).Count()
 	if absentCount > c.client.layout.Parity() {
 		return nil
 	}
-	c.pacer.Work = c.client.describeRepair(absentCount)
+	if c.pacer.Work = c.client.describeRepair(absentCount); 2*readCount <= c.client.layout.SetSize() {
+		c.pacer.Work.Class = background.ClassCatchUp
+	}
 	return c.pacer.Yield(ctx)
 }

@@ -23,6 +23,8 @@ type page struct {
 	replies[diskapi.ScanResult]
 	// end is the first key that some disk's run may not cover.
 	end record.Key
+	// runCount is the number of runs that disks have read and sent for the page.
+	runCount int
 }
 
 func (p *page) addResult(index layout.DiskIndex, result *diskapi.ScanResult) {
@@ -66,6 +68,9 @@ type pageReader struct {
 	// and from the others only where their range digests differ. digestLevel is the highest level that any has reported.
 	reference   layout.DiskMask
 	digestLevel int8
+	// representatives are scanned together with the reference, for the disks that differed from it in the last page.
+	representatives   layout.DiskMask
+	comparedPageCount int
 }
 
 // newPinnedReader returns a reader that needs all of disks, in the starts that statuses show.
@@ -111,18 +116,17 @@ func (r *pageReader) readPage(ctx context.Context, start, end record.Key) (*page
 	if r.reference != 0 && start != "" && start.Space() == record.SpaceObject {
 		return r.readPageByDigests(ctx, start, min(end, objectsEnd))
 	}
-	return r.scanDisks(ctx, r.disks, r.required, diskapi.ScanRequest{Start: start, End: end})
+	return r.scanDisks(ctx, r.disks, 0, r.required, diskapi.ScanRequest{Start: start, End: end})
 }
 
-// scanDisks sends template to disks, and returns the answers of at least required of them. With
-// template.ComparesDigests, it asks all but the reference for a digest.
-func (r *pageReader) scanDisks(ctx context.Context, disks layout.DiskMask, required int, template diskapi.ScanRequest) (*page, error) {
+// scanDisks sends template to disks, and returns the answers of at least required of them. It asks digestSenders for a digest.
+func (r *pageReader) scanDisks(ctx context.Context, disks, digestSenders layout.DiskMask, required int, template diskapi.ScanRequest) (*page, error) {
 	scans, err := setCall[diskapi.ScanRequest, diskapi.ScanReply]{
-		operation: "scan", method: diskapi.Scan, disks: disks, required: required, essential: r.essential | r.reference,
+		operation: "scan", method: diskapi.Scan, disks: disks, required: required, essential: (r.essential | r.reference) & disks,
 		build: func(id layout.DiskID) *diskapi.ScanRequest {
 			request := template
 			request.Disks, request.Limit, request.AllowsNonVoting = []layout.DiskID{id}, pageSize, true
-			if request.ComparesDigests && !r.reference.Has(id.Index) {
+			if digestSenders.Has(id.Index) {
 				request.SendsDigest = []bool{true}
 			}
 			return &request
@@ -139,7 +143,10 @@ func (r *pageReader) scanDisks(ctx context.Context, disks layout.DiskMask, requi
 	}
 	scanned := &page{end: template.End}
 	for index := range scans.disks.All() {
-		scanned.addResult(index, &scans.byDisk[index].Results[0])
+		result := &scans.byDisk[index].Results[0]
+		if scanned.addResult(index, result); result.Digest == "" {
+			scanned.runCount++
+		}
 	}
 	return scanned, nil
 }

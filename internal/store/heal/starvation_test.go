@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"shardwalk/internal/cluster/background"
-	"shardwalk/internal/cluster/rpc"
-	"shardwalk/internal/disk/diskapi"
 	"shardwalk/internal/testkit/slowtest"
 )
 
@@ -19,11 +17,16 @@ func newSaturatedScheduler() *background.Scheduler {
 
 // startOtherRepairs stands for the rebuilds of a node's other disks. A further repair then gets a step about every 27 s.
 func startOtherRepairs(scheduler *background.Scheduler) (stop func()) {
+	return startOtherWork(scheduler, background.ClassRepair, 16)
+}
+
+// startOtherWork runs taskCount tasks of class, each with steps of 500 ms.
+func startOtherWork(scheduler *background.Scheduler, class background.Class, taskCount int) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var repairs sync.WaitGroup
-	for range 16 {
+	for range taskCount {
 		repairs.Go(func() {
-			pacer := scheduler.NewPacer(background.ClassRepair)
+			pacer := scheduler.NewPacer(class)
 			for pacer.Yield(ctx) == nil {
 				time.Sleep(500 * time.Millisecond)
 			}
@@ -41,21 +44,13 @@ func TestCatchUpOvertakesAnImportOfAscendingKeys(t *testing.T) {
 	t.Parallel()
 	const roundCount, writesPerRound = 100, pageSize / 16
 	var scheduler *background.Scheduler
-	options := testOptions{newScheduler: func() *background.Scheduler { return scheduler }}
-	// A step that takes no time never yields.
-	options.wrapTransport = func(transport rpc.Transport) rpc.Transport {
-		return interceptingTransport{transport, func(call rpc.Call) bool {
-			if call.Method == diskapi.Scan.ID {
-				time.Sleep(time.Millisecond)
-			}
-			return false
-		}}
-	}
+	options := testOptions{newScheduler: func() *background.Scheduler { return scheduler }, wrapTransport: delayScans}
 	runCluster(t, options, func(c *testCluster) {
 		c.writeValues("key", pageSize+1)
 		c.wipeNode(0)
 		scheduler = newSaturatedScheduler()
 		defer startOtherRepairs(scheduler)()
+		defer startOtherWork(scheduler, background.ClassCatchUp, 16)()
 		c.StartNode(0)
 		for round := 0; !c.inspectDisk(0).State.IsVoting; round++ {
 			if round == roundCount {

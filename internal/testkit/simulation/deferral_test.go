@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"flag"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -103,11 +102,7 @@ func (s *script) storeOnDisks(stored record.Record, keys []record.Key, nodes ...
 // writeBacklog stores pageCount pages of a catch-up on all disks, and waits until they have stored each other's heads.
 func (s *script) writeBacklog(pageCount int) {
 	for page := range pageCount {
-		keys := make([]record.Key, 2048)
-		for index := range keys {
-			keys[index] = newUnlistedKey(fmt.Sprint(page, "/", index))
-		}
-		s.storeOnDisks(s.newValueRecord(), keys, 0, 1, 2, 3)
+		s.storeOnDisks(s.newValueRecord(), newPageKeys(page), 0, 1, 2, 3)
 	}
 	for range 40 {
 		s.storeOnDisks(s.newValueRecord(), []record.Key{newUnlistedKey("filler")}, 0, 1, 2, 3)
