@@ -4,7 +4,7 @@ import "time"
 
 // Passes that start together drift apart, because the scheduler favors some by a few percent. Once they span more XML
 // than the proxy keeps, each group renders it again. So the passes at the front are delayed, but only while
-// the others suffice to keep all cores busy (journal/decisions/listing/proxy-pacing.md).
+// there are enough others to use the cores (journal/decisions/listing/proxy-pacing.md).
 const (
 	// A pass's neighbors are the other passes of its view that are within maxNeighborGap entries, and have requested a page within neighborTimeout.
 	maxNeighborGap  = 200_000
@@ -12,9 +12,10 @@ const (
 	// A pass is delayed if it leads a neighbor by over maxUnpacedGap entries, and there are minPassesPerCore passes for each core.
 	maxUnpacedGap    = 20_000
 	minPassesPerCore = 2
-	// The delay at each block is 1/pacingShare of the pass's time for a block, and at most maxPacingDelay.
+	// The delay at each block is 1/pacingShare of the pass's time for a block, and at most maxPacingDelay,
+	// which is about the time that another rendering of the block would take.
 	pacingShare    = 8
-	maxPacingDelay = 5 * time.Millisecond
+	maxPacingDelay = 3 * time.Millisecond
 )
 
 // getPacingDelay returns the time for which a pass that has entered a block waits. It affects only speed.
