@@ -199,8 +199,10 @@ def measure_rebuild(cluster: Cluster, digests: list[bytes], client_kind: str | N
 
         wait_until(sample_progress)
         seconds, cpu_seconds = time.monotonic() - start_time, cluster.read_cpu_seconds() - start_cpu_seconds
-    if cluster.hash_shard_files(victim) != expected_files:
-        raise RuntimeError("the rebuilt shard files differ from the deleted ones")
+    if (actual_files := cluster.hash_shard_files(victim)) != expected_files:
+        # An upload to overloaded nodes can leave an abandoned file, which is not rebuilt.
+        absent, added = expected_files.items() - actual_files.items(), actual_files.items() - expected_files.items()
+        raise RuntimeError(f"the rebuilt shard files differ from the deleted ones: {absent=}, {added=}")
     first, last = (next(sample for sample in samples if sample[1] >= share * samples[-1][1]) for share in (0.1, 0.9))
     return {
         "mebibytes": byte_count >> 20,
