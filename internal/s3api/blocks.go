@@ -47,6 +47,9 @@ func (h *Handler) describeCluster(r *request) error {
 	if h.options.ListNodeEndpoints != nil {
 		description.NodeEndpoints = h.options.ListNodeEndpoints()
 	}
+	if h.options.Blocks != nil {
+		description.Node = new(h.options.Blocks.GetNodeIndex())
+	}
 	return r.writeFrame(description)
 }
 

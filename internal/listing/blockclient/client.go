@@ -36,7 +36,7 @@ type Client struct {
 	endpoints *s3client.EndpointGroup
 	// The latencies of these kinds of calls differ too much for one hedge delay.
 	controlPolicy, blockPolicy, changesPolicy, watchPolicy hedge.Policy
-	receivedBytes                                          atomic.Int64
+	receivedBytes, directBarrierCount                      atomic.Int64
 	// lastEndpoint answered the last report or barrier. A node that is asked often keeps its own
 	// report recent, and merges the barriers of its clients. It is nil before the first reply.
 	lastEndpoint atomic.Pointer[int]
@@ -46,6 +46,9 @@ type Client struct {
 	mutex sync.Mutex // guards the fields below
 	// endpointOfNode has the endpoint through which each node last replied. It affects only speed.
 	endpointOfNode map[uint16]int
+	// nodeOfEndpoint has the node that last replied through each endpoint.
+	nodeOfEndpoint map[int]uint16
+	feedServers    feedServerTable
 	// unidentified are the endpoints that no call has been sent to in order to learn their node.
 	unidentified []int
 }
@@ -53,7 +56,7 @@ type Client struct {
 // New returns a client. It sends nothing.
 func New(endpoints *s3client.EndpointGroup) *Client {
 	return &Client{
-		endpoints: endpoints, endpointOfNode: map[uint16]int{}, unidentified: rand.Perm(len(endpoints.Clients)),
+		endpoints: endpoints, endpointOfNode: map[uint16]int{}, nodeOfEndpoint: map[int]uint16{}, unidentified: rand.Perm(len(endpoints.Clients)),
 		controlPolicy: hedge.Policy{MinDelay: minHedgeDelay}, changesPolicy: hedge.Policy{MinDelay: minHedgeDelay},
 		blockPolicy: hedge.Policy{MinDelay: minBlockHedgeDelay}, watchPolicy: hedge.Policy{MinDelay: watchInterval},
 	}
@@ -61,6 +64,9 @@ func New(endpoints *s3client.EndpointGroup) *Client {
 
 // GetReceivedBytes returns the size of the bodies of all replies so far.
 func (c *Client) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
+
+// GetDirectBarrierCount returns the calls of FetchBlockChanges so far that went to the feed servers' own endpoints.
+func (c *Client) GetDirectBarrierCount() int64 { return c.directBarrierCount.Load() }
 
 // GetFirstResponseTime returns the store's clock at its first successful response, in whole seconds.
 func (c *Client) GetFirstResponseTime() (responseTime time.Time, isKnown bool) {
@@ -94,7 +100,7 @@ func (c *Client) selectEndpoints(owners []uint16) (indexes []int) {
 func (c *Client) recordNode(node uint16, endpointIndex int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.endpointOfNode[node] = endpointIndex
+	c.endpointOfNode[node], c.nodeOfEndpoint[endpointIndex] = endpointIndex, node
 }
 
 // call is one request of the API.
@@ -130,9 +136,10 @@ func (c *Client) send(ctx context.Context, sent *call, reply msgp.Unmarshaler) (
 	if err != nil {
 		return 0, err
 	}
-	isSticky := sent.operation == blockapi.OperationReport || sent.operation == blockapi.OperationChanges
-	if last := c.lastEndpoint.Load(); isSticky && last != nil {
-		sent.preferred = []int{*last}
+	prefersLast := sent.operation == blockapi.OperationReport || sent.operation == blockapi.OperationChanges
+	isSticky := prefersLast && len(sent.preferred) == 0
+	if last := c.lastEndpoint.Load(); prefersLast && last != nil {
+		sent.preferred = append(sent.preferred, *last)
 	}
 	var attemptCount atomic.Int32
 	winner, err := s3client.Hedge(ctx, c.endpoints, sent.policy, sent.preferred, func(ctx context.Context, index int) ([]byte, error) {

@@ -121,9 +121,19 @@ func (r Range) checkReplyEnd(end string) error {
 
 // FetchChanges returns one result for each query, as of a time after the call began.
 func (c *Client) FetchChanges(ctx context.Context, scope Scope, request *blockapi.ChangesRequest) ([]blockapi.ChangesResult, error) {
+	return c.sendChanges(ctx, scope, request, nil)
+}
+
+// sendChanges is FetchChanges that first tries the endpoints at the preferred indexes.
+func (c *Client) sendChanges(ctx context.Context, scope Scope, request *blockapi.ChangesRequest, preferred []int) ([]blockapi.ChangesResult, error) {
 	var reply blockapi.ChangesReply
-	if _, err := c.send(ctx, &call{Scope: scope, operation: blockapi.OperationChanges, request: request, policy: &c.changesPolicy}, &reply); err != nil {
+	endpointIndex, err := c.send(ctx, &call{Scope: scope, operation: blockapi.OperationChanges, request: request, policy: &c.changesPolicy, preferred: preferred}, &reply)
+	if err != nil {
 		return nil, err
+	}
+	// A node that ignores the group names no feed servers, so its reply is not taken for that of one group.
+	if c.recordFeedServers(request, &reply, endpointIndex); request.GroupCount > 0 && len(reply.FeedServers) != int(request.GroupCount) {
+		return nil, errGroupsChanged
 	}
 	if len(reply.Results) != len(request.Queries) {
 		return nil, newMalformedReply("%d queries have %d results", len(request.Queries), len(reply.Results))

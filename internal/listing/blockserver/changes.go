@@ -24,20 +24,52 @@ func (s *Server) serveChanges(ctx context.Context, call *Call, request *blockapi
 	}
 	var results []changefeed.Result
 	err = s.withBucket(ctx, call, record.BucketID(request.Bucket), func(current bucket.Bucket) (err error) {
-		results, err = s.options.Cache.Revalidate(ctx, queries)
+		results, err = s.revalidateQueries(ctx, request, queries)
 		for index := 0; err == nil && index < len(results); index++ {
 			err = current.CheckFence(results[index].BucketFence)
 		}
 		return err
 	})
-	reply := &blockapi.ChangesReply{Results: make([]blockapi.ChangesResult, len(results))}
+	reply := &blockapi.ChangesReply{Results: make([]blockapi.ChangesResult, len(results)), Node: s.GetNodeIndex(), FeedServers: s.listFeedServers(queries, results)}
 	for index := 0; err == nil && index < len(results); index++ {
 		reply.Results[index], err = s.encodeResult(&queries[index], &results[index])
 	}
 	return reply, err
 }
 
+func (s *Server) revalidateQueries(ctx context.Context, request *blockapi.ChangesRequest, queries []changefeed.Query) ([]changefeed.Result, error) {
+	switch {
+	case request.GroupCount > 0:
+		return s.options.Cache.RevalidateGroup(ctx, changefeed.GroupCall{Index: int(request.GroupIndex), Count: int(request.GroupCount), IsRaced: request.IsRaced}, queries)
+	case request.IsRaced:
+		return s.options.Cache.RevalidateRacing(ctx, queries)
+	}
+	return s.options.Cache.Revalidate(ctx, queries)
+}
+
+// GetNodeIndex returns the index by which replies name this node.
+func (s *Server) GetNodeIndex() uint16 { return uint16(s.options.Self) }
+
+// listFeedServers returns the nodes that would be asked about the first covered one of results, or else about the first of queries.
+func (s *Server) listFeedServers(queries []changefeed.Query, results []changefeed.Result) (groups [][]uint16) {
+	positions := queries[0].Positions
+	if index := slices.IndexFunc(results, func(result changefeed.Result) bool { return result.IsCovered }); index >= 0 {
+		positions = results[index].Positions
+	}
+	for _, nodes := range s.options.Cache.ListFeedServers(positions) {
+		encoded := make([]uint16, len(nodes))
+		for rank, node := range nodes {
+			encoded[rank] = uint16(node)
+		}
+		groups = append(groups, encoded)
+	}
+	return groups
+}
+
 func (s *Server) decodeQueries(call *Call, request *blockapi.ChangesRequest) ([]changefeed.Query, error) {
+	if request.GroupIndex >= max(1, request.GroupCount) {
+		return nil, fmt.Errorf("%w: its group %d is not below its group_count %d", blockapi.ErrInvalidMessage, request.GroupIndex, request.GroupCount)
+	}
 	if count := len(request.Queries); count == 0 || count > revalidation.MaxQueries {
 		return nil, fmt.Errorf("%w: it has %d queries, expected 1 to %d", blockapi.ErrInvalidMessage, count, revalidation.MaxQueries)
 	}

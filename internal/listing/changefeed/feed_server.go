@@ -26,6 +26,8 @@ const (
 	// Beyond maxChanges in one range, or maxReads quorum reads, walking the range again is about as cheap.
 	maxChanges = 8192
 	maxReads   = 128
+	// maxDuplicateChanges applies to a query with IsDuplicate. It gets all changes since the walk, so a busy range stays with its feed server.
+	maxDuplicateChanges = 64
 	// maxReplyBytes bounds the changes in the replies of all groups to one request, and changeOverhead is the
 	// size of a change without its name. Ranges beyond the bound count as not covered.
 	maxReplyBytes  = 12 << 20
@@ -215,7 +217,10 @@ func (h *FeedServer) collectChanges(queries []Query, round uint64, renewal Posit
 
 // collectRangeLocked fills in result and subtracts its size from remainingBytes, unless the range has too many changes.
 func (h *FeedServer) collectRangeLocked(query *Query, result *Result, remainingBytes *int) (reads []*unstableRead) {
-	size, keys := 0, query.getKeyRange()
+	size, keys, changeLimit, readLimit := 0, query.getKeyRange(), maxChanges, maxReads
+	if query.IsDuplicate {
+		changeLimit, readLimit = maxDuplicateChanges, 0
+	}
 	h.log.visitChanges(keys.Start, keys.End, query.Positions[0].Clock, func(changed *entry) bool {
 		name := changed.key.Name()
 		switch {
@@ -227,7 +232,7 @@ func (h *FeedServer) collectRangeLocked(query *Query, result *Result, remainingB
 			result.Unstable = append(result.Unstable, name)
 		}
 		size += len(name) + changeOverhead
-		result.IsCovered = len(result.Changes)+len(result.Unstable) <= maxChanges && len(reads) <= maxReads && size <= *remainingBytes
+		result.IsCovered = len(result.Changes)+len(result.Unstable) <= changeLimit && len(reads) <= readLimit && size <= *remainingBytes
 		return result.IsCovered
 	})
 	if !result.IsCovered {

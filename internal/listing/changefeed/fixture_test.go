@@ -27,6 +27,8 @@ type testFeed struct {
 	cluster *disktest.Cluster
 	client  *Client
 	ranked  []layout.NodeIndex
+	// isRacing makes each query go to the standby too.
+	isRacing bool
 }
 
 func runWithFeed(t *testing.T, test func(*testing.T, *testFeed)) {
@@ -37,7 +39,7 @@ func runWithFeed(t *testing.T, test func(*testing.T, *testFeed)) {
 			RegisterFeedServer(t.Context(), node.Mux, quorum.NewClient(node.Layout, node.Transport, time.Now), node.Index)
 		}})
 		group := cluster.Layout.GetPlacement().Groups()[0]
-		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client, 0), layout.RankNodes(group.Nodes, group.ID, 4)})
+		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client, 0), layout.RankNodes(group.Nodes, group.ID, 4), false})
 	})
 }
 
@@ -130,7 +132,11 @@ var errNotCovered = errors.New("the result is not covered")
 
 // query asks for the names from "b" to "y".
 func (f *testFeed) query(positions []Position, resolve ...string) (Result, error) {
-	results, err := f.client.Revalidate(f.t.Context(), []Query{{Bucket: testBucket, Start: "b", End: "y", Positions: positions, Resolve: resolve}})
+	revalidate := f.client.Revalidate
+	if f.isRacing {
+		revalidate = f.client.RevalidateRacing
+	}
+	results, err := revalidate(f.t.Context(), []Query{{Bucket: testBucket, Start: "b", End: "y", Positions: positions, Resolve: resolve}})
 	if err != nil {
 		return Result{}, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"shardwalk/internal/block"
 	"shardwalk/internal/listing/blockapi"
+	"shardwalk/internal/listing/blockclient"
 )
 
 const (
@@ -22,9 +23,9 @@ type heldBlock struct {
 	slot    *slot
 	content *content
 	// blockEpoch is an epoch that was complete before the block's walk, or a refresh of all its names, began.
-	blockEpoch     uint64
-	signedPosition []byte
-	// refreshTime is when the call that returned signedPosition began. It affects only speed.
+	blockEpoch uint64
+	positions  blockclient.Positions
+	// refreshTime is when the call that returned positions began. It affects only speed.
 	refreshTime time.Time
 }
 
@@ -33,7 +34,7 @@ type heldBlock struct {
 func (h *heldBlock) GetBlock() *block.Block { return h.content.block }
 
 func (h *heldBlock) getMemorySize() int64 {
-	return h.content.block.GetMemorySize() + int64(len(h.content.compact)+h.content.changeBytes+len(h.signedPosition)+heldOverhead)
+	return h.content.block.GetMemorySize() + int64(len(h.content.compact)+h.content.changeBytes+h.positions.GetMemorySize()+heldOverhead)
 }
 
 // content is the objects of a block. It is immutable. Passes with tokens keep it compact, at half the size,

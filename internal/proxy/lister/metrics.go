@@ -3,6 +3,8 @@ package lister
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"shardwalk/internal/listing/blockclient"
 )
 
 type metrics struct {
@@ -18,13 +20,16 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		func() float64 { return float64(s.blocks.getSize()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardwalk_proxy_expansion_cache_bytes", Help: "Size of the decoded blocks and of their shared XML."},
 		func() float64 { return float64(s.decodedBlocks.getSize()) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "shardwalk_proxy_upstream_received_bytes_total", Help: "Bytes of the bodies of block API replies."},
-		func() (byteCount float64) {
+	addClientCounter := func(name, help string, getCount func(*blockclient.Client) int64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() (sum float64) {
 			for _, client := range s.options.Clients {
-				byteCount += float64(client.GetReceivedBytes())
+				sum += float64(getCount(client))
 			}
-			return byteCount
+			return sum
 		})
+	}
+	addClientCounter("shardwalk_proxy_upstream_received_bytes_total", "Bytes of the bodies of block API replies.", (*blockclient.Client).GetReceivedBytes)
+	addClientCounter("shardwalk_proxy_direct_barriers_total", "Barriers that went to the feed servers' own endpoints.", (*blockclient.Client).GetDirectBarrierCount)
 	objects := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "shardwalk_proxy_listed_objects_total", Help: "Objects in pages from blocks, by whether their XML was shared among listers.",
 	}, []string{"xml"})

@@ -9,7 +9,7 @@ import (
 	"shardwalk/internal/tools/history"
 )
 
-const barriersMetric = "shardwalk_list_barriers_total"
+const barriersMetric, directBarriersMetric = "shardwalk_list_barriers_total", "shardwalk_proxy_direct_barriers_total"
 
 // startPolls runs clients that list through endpoints right after each of their writes, until stop is called.
 func (r *scenarioRun) startPolls(endpoints []int) (stop func()) {
@@ -29,6 +29,11 @@ func (r *scenarioRun) startPolls(endpoints []int) (stop func()) {
 		isStopped.Store(true)
 		clients.Wait()
 	}
+}
+
+// measureDirectBarriers requires none, because the proxies of a wide cluster send none.
+func (r *scenarioRun) measureDirectBarriers(proxies []int) {
+	r.addMeasurement("proxies %v sent %.0f barriers to the feed servers themselves", proxies, r.proxies.SumMetric(proxies, directBarriersMetric))
 }
 
 // runSharedBarrier keeps one gateway busy with listings without a token, while the nodes that answer its barriers fail.

@@ -113,6 +113,8 @@ func runProxyNodeFaults(r *scenarioRun) {
 		r.recoverCluster(func() { fault.repair(nodes) })
 	}
 
+	r.measureDirectBarriers(allProxies)
+
 	pass, nodes := r.beginProxiedPass(0), r.pickIntolerableNodes()
 	r.injectOutage("kill", nodes, faultDuration, r.Kill, func(nodes []int) {
 		r.require(r.fetchPageWithin(pass, endpoints[0], faultDuration) != nil, "a proxy continued a pass beyond parity")
