@@ -98,7 +98,7 @@ func TestBarriersGoToTheFeedServersUnlessALoadBalancerHidesThem(t *testing.T) {
 		queries := []blockclient.BlockQuery{{End: request.Queries[0].End, Positions: blockclient.Positions{request.Queries[0].SignedPosition}}}
 		for range barrierCount {
 			for _, client := range []*blockclient.Client{directClient, balancedClient} {
-				results, err := client.FetchBlockChanges(t.Context(), wholeBucket, request.Bucket, queries, true)
+				results, err := client.FetchBlockChanges(t.Context(), wholeBucket, request.Bucket, queries)
 				requireNoError(t, err)
 				if actual := getChangedNames(results[0].Changes); !slices.Equal(actual, expected) {
 					t.Fatalf("expected the changes %v, actual %v", expected, actual)

@@ -41,16 +41,13 @@ type BlockChanges struct {
 
 // FetchBlockChanges is FetchChanges by the shortest route. If the client knows the endpoints of all feed servers, it asks each about
 // its own group, which saves the round trip from another node to them. Any node gives the same answers, so the route affects only speed.
-// With isUrgent it also asks the standbys, and so waits for no single node.
-func (c *Client) FetchBlockChanges(ctx context.Context, scope Scope, bucketID uint64, queries []BlockQuery, isUrgent bool) ([]BlockChanges, error) {
+func (c *Client) FetchBlockChanges(ctx context.Context, scope Scope, bucketID uint64, queries []BlockQuery) ([]BlockChanges, error) {
 	if endpointIndexes := c.locateFeedServers(); endpointIndexes != nil {
-		if results, err := c.fetchGroupChanges(ctx, scope, bucketID, queries, endpointIndexes, isUrgent); !errors.Is(err, errGroupsChanged) {
+		if results, err := c.fetchGroupChanges(ctx, scope, bucketID, queries, endpointIndexes); !errors.Is(err, errGroupsChanged) {
 			return results, err
 		}
 	}
-	request := newChangesRequest(bucketID, queries, 0, 0)
-	request.IsRaced = isUrgent
-	results, err := c.FetchChanges(ctx, scope, request)
+	results, err := c.FetchChanges(ctx, scope, newChangesRequest(bucketID, queries, 0, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -68,13 +65,10 @@ func newChangesRequest(bucketID uint64, queries []BlockQuery, groupIndex, groupC
 }
 
 // fetchGroupChanges takes a result of locateFeedServers.
-func (c *Client) fetchGroupChanges(ctx context.Context, scope Scope, bucketID uint64, queries []BlockQuery, endpointIndexes [][]int, isUrgent bool) ([]BlockChanges, error) {
+func (c *Client) fetchGroupChanges(ctx context.Context, scope Scope, bucketID uint64, queries []BlockQuery, endpointIndexes [][]int) ([]BlockChanges, error) {
 	groupResults := make([][]blockapi.ChangesResult, len(endpointIndexes))
 	calls, ctx := errgroup.WithContext(ctx)
 	for groupIndex, indexes := range endpointIndexes {
-		if !isUrgent {
-			indexes = indexes[:1]
-		}
 		request := newChangesRequest(bucketID, queries, groupIndex, len(endpointIndexes))
 		request.IsRaced = len(indexes) > 1
 		calls.Go(func() (err error) {
@@ -88,45 +82,6 @@ func (c *Client) fetchGroupChanges(ctx context.Context, scope Scope, bucketID ui
 	c.directBarrierCount.Add(1)
 	return mergeGroupResults(len(queries), groupResults), nil
 }
-
-// raceChanges sends request to each of endpointIndexes, and returns the first known changes of each query. Either node may be the
-// feed server of a query, so unknown changes are final only once both have answered.
-func (c *Client) raceChanges(ctx context.Context, scope Scope, request *blockapi.ChangesRequest, endpointIndexes []int) (merged []blockapi.ChangesResult, err error) {
-	type outcome struct {
-		results []blockapi.ChangesResult
-		err     error
-	}
-	outcomes := make(chan outcome, len(endpointIndexes))
-	for _, endpointIndex := range endpointIndexes {
-		go func() {
-			// The slower call is not canceled, which would close its connection.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), backgroundTimeout)
-			defer cancel()
-			results, err := c.sendChanges(ctx, scope, request, []int{endpointIndex})
-			outcomes <- outcome{results, err}
-		}()
-	}
-	merged = make([]blockapi.ChangesResult, len(request.Queries))
-	for range endpointIndexes {
-		select {
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case received := <-outcomes:
-			err = cmp.Or(err, received.err)
-			for index, result := range received.results {
-				if isUnknown(merged[index]) {
-					merged[index] = result
-				}
-			}
-		}
-		if !slices.ContainsFunc(merged, isUnknown) {
-			return merged, nil
-		}
-	}
-	return merged, err
-}
-
-func isUnknown(result blockapi.ChangesResult) bool { return len(result.SignedPosition) == 0 }
 
 // mergeGroupResults knows the changes of a query only if every group does. No name is in two groups.
 func mergeGroupResults(queryCount int, groupResults [][]blockapi.ChangesResult) []BlockChanges {

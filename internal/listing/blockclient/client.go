@@ -35,8 +35,8 @@ var ErrUnsupported = errors.New("the store does not serve the block API")
 type Client struct {
 	endpoints *s3client.EndpointGroup
 	// The latencies of these kinds of calls differ too much for one hedge delay.
-	controlPolicy, blockPolicy, changesPolicy, watchPolicy hedge.Policy
-	receivedBytes, directBarrierCount                      atomic.Int64
+	controlPolicy, blockPolicy, changesPolicy, groupPolicy, watchPolicy hedge.Policy
+	receivedBytes, directBarrierCount                                   atomic.Int64
 	// lastEndpoint answered the last report or barrier. A node that is asked often keeps its own
 	// report recent, and merges the barriers of its clients. It is nil before the first reply.
 	lastEndpoint atomic.Pointer[int]
@@ -59,6 +59,7 @@ func New(endpoints *s3client.EndpointGroup) *Client {
 		endpoints: endpoints, endpointOfNode: map[uint16]int{}, nodeOfEndpoint: map[int]uint16{}, unidentified: rand.Perm(len(endpoints.Clients)),
 		controlPolicy: hedge.Policy{MinDelay: minHedgeDelay}, changesPolicy: hedge.Policy{MinDelay: minHedgeDelay},
 		blockPolicy: hedge.Policy{MinDelay: minBlockHedgeDelay}, watchPolicy: hedge.Policy{MinDelay: watchInterval},
+		groupPolicy: hedge.Policy{MinDelay: 2 * minStandbyDelay}, feedServers: feedServerTable{preferences: map[uint16]feedPreference{}},
 	}
 }
 

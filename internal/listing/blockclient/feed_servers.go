@@ -21,6 +21,8 @@ const (
 type feedServerTable struct {
 	// nodes is a blockapi.ChangesReply.FeedServers.
 	nodes [][]uint16
+	// preferences are by the index of the group.
+	preferences map[uint16]feedPreference
 	// missCount counts the barriers since searchTime for which the endpoint of some feed server was unknown.
 	missCount  int
 	searchTime time.Time

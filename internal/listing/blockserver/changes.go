@@ -38,13 +38,10 @@ func (s *Server) serveChanges(ctx context.Context, call *Call, request *blockapi
 }
 
 func (s *Server) revalidateQueries(ctx context.Context, request *blockapi.ChangesRequest, queries []changefeed.Query) ([]changefeed.Result, error) {
-	switch {
-	case request.GroupCount > 0:
-		return s.options.Cache.RevalidateGroup(ctx, changefeed.GroupCall{Index: int(request.GroupIndex), Count: int(request.GroupCount), IsRaced: request.IsRaced}, queries)
-	case request.IsRaced:
-		return s.options.Cache.RevalidateRacing(ctx, queries)
+	if request.GroupCount == 0 {
+		return s.options.Cache.Revalidate(ctx, queries)
 	}
-	return s.options.Cache.Revalidate(ctx, queries)
+	return s.options.Cache.RevalidateGroup(ctx, changefeed.GroupCall{Index: int(request.GroupIndex), Count: int(request.GroupCount), IsRaced: request.IsRaced}, queries)
 }
 
 // GetNodeIndex returns the index by which replies name this node.

@@ -27,8 +27,8 @@ type testFeed struct {
 	cluster *disktest.Cluster
 	client  *Client
 	ranked  []layout.NodeIndex
-	// isRacing makes each query go to the standby too.
-	isRacing bool
+	// revalidateQuery replaces client.Revalidate unless it is nil.
+	revalidateQuery func(Query) ([]Result, error)
 }
 
 func runWithFeed(t *testing.T, test func(*testing.T, *testFeed)) {
@@ -39,7 +39,7 @@ func runWithFeed(t *testing.T, test func(*testing.T, *testFeed)) {
 			RegisterFeedServer(t.Context(), node.Mux, quorum.NewClient(node.Layout, node.Transport, time.Now), node.Index)
 		}})
 		group := cluster.Layout.GetPlacement().Groups()[0]
-		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client, 0), layout.RankNodes(group.Nodes, group.ID, 4), false})
+		test(t, &testFeed{t, cluster, NewClient(t.Context(), cluster.Layout, cluster.Client, 0), layout.RankNodes(group.Nodes, group.ID, 4), nil})
 	})
 }
 
@@ -132,11 +132,11 @@ var errNotCovered = errors.New("the result is not covered")
 
 // query asks for the names from "b" to "y".
 func (f *testFeed) query(positions []Position, resolve ...string) (Result, error) {
-	revalidate := f.client.Revalidate
-	if f.isRacing {
-		revalidate = f.client.RevalidateRacing
+	revalidate := f.revalidateQuery
+	if revalidate == nil {
+		revalidate = func(query Query) ([]Result, error) { return f.client.Revalidate(f.t.Context(), []Query{query}) }
 	}
-	results, err := revalidate(f.t.Context(), []Query{{Bucket: testBucket, Start: "b", End: "y", Positions: positions, Resolve: resolve}})
+	results, err := revalidate(Query{Bucket: testBucket, Start: "b", End: "y", Positions: positions, Resolve: resolve})
 	if err != nil {
 		return Result{}, err
 	}

@@ -11,7 +11,7 @@ import (
 // GroupCall selects the group at Index, which is less than Count.
 type GroupCall struct {
 	Index, Count int
-	// IsRaced says that the caller asks both the feed server and the standby. If this node is the standby of a query, it then answers from its own feed.
+	// IsRaced says that the caller can ask both the feed server and the standby. If this node is the standby of a query, it then answers from its own feed.
 	IsRaced bool
 }
 
@@ -58,7 +58,7 @@ func (c *Client) ListFeedServers(positions []Position) (nodes [][]layout.NodeInd
 			since = positions[index]
 		}
 		ordered, count := c.orderFeedServers(&groups[index], since), 1
-		if isStandbySecond(ordered, since) {
+		if since.StandbyFeedID != 0 && slices.Index(ordered, since.StandbyNode) == 1 {
 			count++
 		}
 		nodes = append(nodes, ordered[:count])

@@ -46,13 +46,6 @@ type Query[C HeldBlock] struct {
 	Held C
 	// Resolve are ascending names that the Result must not report as unstable. They may cost a quorum read each.
 	Resolve []string
-	// IsUrgent is set if a page without a token waits for the result. A refresh mostly runs ahead of its pages.
-	IsUrgent bool
-}
-
-// HasUrgentQuery reports whether any of queries has IsUrgent.
-func HasUrgentQuery[C HeldBlock](queries []Query[C]) bool {
-	return slices.ContainsFunc(queries, func(query Query[C]) bool { return query.IsUrgent })
 }
 
 // Result answers a Query.
@@ -103,8 +96,6 @@ func (e Exchange[C]) callDistinct(queries []Query[C]) ([]Result[C], error) {
 	for _, query := range queries {
 		if _, exists := indexes[query.Held]; !exists {
 			indexes[query.Held], distinct = len(distinct), append(distinct, query)
-		} else if query.IsUrgent {
-			distinct[indexes[query.Held]].IsUrgent = true
 		}
 	}
 	distinctResults, err := e(distinct)
@@ -120,7 +111,7 @@ func (e Exchange[C]) callDistinct(queries []Query[C]) ([]Result[C], error) {
 
 // Refresh returns a successor of held whose whole block is exact as of a time after the call began.
 func (b *Barrier[C]) Refresh(ctx context.Context, held C) (refreshed C, err error) {
-	copies, err := b.revalidate(ctx, []C{held}, held.GetBlock().Start, held.GetBlock().End, false)
+	copies, err := b.revalidate(ctx, []C{held}, held.GetBlock().Start, held.GetBlock().End)
 	if err != nil {
 		return refreshed, err
 	}
@@ -132,7 +123,7 @@ func (b *Barrier[C]) Refresh(ctx context.Context, held C) (refreshed C, err erro
 // returns: each contains the given name, or is zero. Read also returns the successors of the copies that it used.
 func (b *Barrier[C]) Read(ctx context.Context, first C, window Window, findNext func(name string) C) (*block.Block, []C, error) {
 	held, end := selectCopies(first, window, findNext)
-	refreshed, err := b.revalidate(ctx, held, window.Start, end, true)
+	refreshed, err := b.revalidate(ctx, held, window.Start, end)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -149,10 +140,10 @@ func (b *Barrier[C]) Read(ctx context.Context, first C, window Window, findNext 
 
 // revalidate returns successors, exact for the names in [start, end), of as many of the consecutive copies in
 // held as remain consecutive, and at least of the first.
-func (b *Barrier[C]) revalidate(ctx context.Context, held []C, start, end string, isUrgent bool) ([]C, error) {
+func (b *Barrier[C]) revalidate(ctx context.Context, held []C, start, end string) ([]C, error) {
 	queries := make([]Query[C], len(held))
 	for index := range held {
-		queries[index] = Query[C]{Held: held[index], IsUrgent: isUrgent}
+		queries[index].Held = held[index]
 	}
 	results, err := b.exchangeInTime(ctx, queries, start, end)
 	if err != nil {
@@ -185,7 +176,7 @@ func (b *Barrier[C]) exchangeInTime(ctx context.Context, queries []Query[C], sta
 	results, err := b.barriers.Do(exchangeCtx, queries)
 	if err == nil {
 		// A slow quorum read concerns only the pages that contain its key.
-		err = b.resolveUnstable(exchangeCtx, results, start, end, HasUrgentQuery(queries))
+		err = b.resolveUnstable(exchangeCtx, results, start, end)
 	} else if ctx.Err() == nil {
 		b.failureTime.Store(new(time.Now()))
 	}
@@ -217,7 +208,7 @@ func (b *Barrier[C]) probeFeed(queries []Query[C]) {
 // resolveUnstable replaces the results that have unstable names in [start, end). Such a write may have been
 // acknowledged although only some of its disks have reported it, so the page cannot ignore it. A name that
 // only the second exchange reports as unstable needs nothing: the first, which also began after the request, has settled it.
-func (b *Barrier[C]) resolveUnstable(ctx context.Context, results []Result[C], start, end string, isUrgent bool) error {
+func (b *Barrier[C]) resolveUnstable(ctx context.Context, results []Result[C], start, end string) error {
 	var none C
 	var queries []Query[C]
 	var resultIndexes []int
@@ -225,7 +216,7 @@ func (b *Barrier[C]) resolveUnstable(ctx context.Context, results []Result[C], s
 		first, _ := slices.BinarySearch(result.Unstable, start)
 		last, _ := slices.BinarySearch(result.Unstable, end)
 		if first < last && result.Refreshed != none {
-			queries, resultIndexes = append(queries, Query[C]{result.Refreshed, result.Unstable[first:last], isUrgent}), append(resultIndexes, index)
+			queries, resultIndexes = append(queries, Query[C]{result.Refreshed, result.Unstable[first:last]}), append(resultIndexes, index)
 		}
 	}
 	if len(queries) == 0 {

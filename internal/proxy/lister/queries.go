@@ -32,7 +32,7 @@ func mergeQueries(queries []revalidation.Query[*heldBlock]) (distinct []revalida
 // exchangeMergedChanges implements revalidation.Exchange.
 func (v *view) exchangeMergedChanges(queries []revalidation.Query[*heldBlock]) ([]revalidation.Result[*heldBlock], error) {
 	distinct, indexes := mergeQueries(queries)
-	distinctResults, err := v.exchangeChanges(distinct, revalidation.HasUrgentQuery(queries))
+	distinctResults, err := v.exchangeChanges(distinct)
 	if err != nil {
 		return nil, err
 	}

@@ -88,7 +88,11 @@ func TestStandbyPollsForARacedBarrier(t *testing.T) {
 			slowNode := feedNodes[round%2]
 			s.setRules(matchRequests(rpctest.Hold, diskapi.Changes.ID, func(envelope rpctest.Envelope) bool { return envelope.From == slowNode }))
 			s.overwriteKeys()
-			s.listEveryKey()
+			startTime := time.Now()
+			// Simulated time shows that the page has not waited for a node's hedge.
+			if s.listEveryKey(); time.Since(startTime) > 50*time.Millisecond {
+				t.Errorf("the page waited %v for the feed of node %d", time.Since(startTime), slowNode)
+			}
 		}
 	})
 }
