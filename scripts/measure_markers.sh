@@ -40,7 +40,7 @@ for wave in $WAVES; do
 		client_ids+=($!)
 	done
 	bash -c "$PROFILE_COMMAND"
-	for client_id in "${client_ids[@]}"; do wait "$client_id" || { tail "$output_directory"/*.log && exit 1; }; done
+	for client_id in "${client_ids[@]}"; do wait "$client_id" || { tail "$output_directory"/[0-9]*.log && exit 1; }; done
 	"$executable" bench merge --json "$output_directory"/*.json | jq -r --arg wave "$wave" '.results[0].summary | map_values(. * 100 | round / 100) |
 		"\($wave) \(.requests_per_second) pages/s, p50 \(.p50_ms), p99 \(.p99_ms), write p99 \(.write_p99_ms), server CPU \(.server_cpu_ms_per_request), lister CPU \(.client_cpu_ms_per_request), " +
 		"proxy CPU \(.proxy_cpu_ms_per_request) ms, walk pages \(.walk_pages), errors \(.errors), violations \(.violations)"'

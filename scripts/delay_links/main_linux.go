@@ -96,8 +96,8 @@ func skipPauses(ports uint32, dueTime time.Duration) time.Duration {
 		return dueTime
 	}
 	offset := *pause * time.Duration(node) / time.Duration(len(pauseShares))
-	for slice := (dueTime + offset) / *pause; rand.New(rand.NewPCG(uint64(node), uint64(slice))).Float64() < pauseShares[node]; slice++ {
-		dueTime = (slice+1)**pause - offset
+	for slice := int64((dueTime + offset) / *pause); rand.New(rand.NewPCG(uint64(node), uint64(slice))).Float64() < pauseShares[node]; slice++ {
+		dueTime = time.Duration(slice+1)**pause - offset
 	}
 	return dueTime
 }
