@@ -8,6 +8,7 @@
 | [revalidation](revalidation.md) | Refresh a block from a change feed instead of walking it again. |
 | [feed-standby](feed-standby.md) | A standby feed, so that a paused holder causes no burst of walks. |
 | [barrier](barrier.md) | Requests without a token share one batched revalidation. |
+| [direct-barrier](direct-barrier.md) | A proxy sends its barriers to the feed servers, and to their standbys when those are slow. |
 | [import-beside-wave](import-beside-wave.md) | The feed suspends the range of a bulk import; first trials of a limit on writes. |
 | [feed-under-load](feed-under-load.md) | Reports of quorum and listings do without a slow change feed. |
 | [shared-walks](shared-walks.md) | Concurrent listings of one directory share the next walk. |

@@ -46,7 +46,7 @@ Freshness without clocks needs a chain of messages from the proxy to the disks a
 1. **One call to each feed server.** Chosen: 1.20 to 1.33 times the rate. The proxy learns their endpoints from the nodes' own replies, not from their names, which a NAT or an address in `--endpoints` would defeat. A reply for one group is an ordinary signed position with one element advanced, so there is no second format, and any node can answer any call.
 2. **More overlap.** It cut the two waits from 3.3 to 1.9 ms, and the hops grew by as much. Not kept.
 3. **Both feeds at once,** from proxies and gateways (commit "send barriers to the feed servers and their standbys"; the next one removes it). It doubles the polls, and lost 8% to 11% here. On 24 nodes with a slow feed server it gained 13% in one pair.
-4. **The second feed after 1.5 times the mean latency, and the winner first from then on.** Chosen, because the real rig had nodes that lost 64% of their time, and one such feed server sets the pace of every page. It repeats only the slow calls. See the result below.
+4. **The second feed after 1.5 times the mean latency, and the winner first from then on.** Chosen, because the real rig had nodes that lost 64% of their time, and one such feed server sets the pace of every page. It repeats only the slow calls.
 5. **A smaller poll.** 9 of 16 disks meet every acknowledged write, but break the promise that a write stays once a read has returned it. A failed write is on 4 disks from before the walk, which missed them. A write-back reaches 5 more, and a GET finds 9 and returns it. A poll of the 4 and of 5 others reports nothing. It also gained nothing measurable.
 6. **Shared XML for unchanged blocks.** Not built. Rendering is 0.13 ms of the proxy's 0.6 ms in a profile, and under 1% of the page's latency.
 
@@ -64,7 +64,7 @@ With the SIGSTOP rig, 72 listers behind 4 proxies and 600 writes a second, alter
 | proxied, second wave | 3,223, 3,160, 3,219 | 2,610, 2,605, 2,489 |
 | direct | 2,144, 1,962, 2,095 | 1,983, 1,887, 1,842 |
 
-So the proxied rate had fallen to 0.77 to 0.89 there, and the direct one to 0.88 to 0.96. The cause was not found: the steps and the pacing of a barrier are unchanged, and the only new wait, for the bucket's record, occurs once a second.
+So the proxied rate had fallen to 0.76 to 0.89 there, and the direct one to 0.88 to 0.96. The cause was not found: the steps and the pacing of a barrier are unchanged, and the only new wait, for the bucket's record, occurs once a second.
 
 ## What stands in the way
 
