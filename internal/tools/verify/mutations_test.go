@@ -25,6 +25,8 @@ func TestMutations(t *testing.T) {
 	}{
 		{"a lease stands in for the barrier", "shared-barrier", history.G4, "listing/listcache/barrier.go",
 			"if epoch != 0 || !held", "if time.Since(held.refreshTime) < 100*time.Millisecond || epoch != 0 || !held"},
+		{"a direct barrier drops its changes", "proxy-node-faults", history.G4, "listing/blockclient/barrier.go",
+			"c.directBarrierCount.Add(1)", "for index := range queries { groupResults[0][index].Changes = nil }"},
 		{"a condition is checked only before the body", "shared-barrier", history.G1, "replication/quorum/write.go",
 			"case isFirstCommit && w.target.IsConditional():", "case false:"},
 		{"a small version is replaced without its archive", "versions", history.I26, "store/object/version_write.go",
