@@ -34,6 +34,12 @@ func TestOnlyPassThatLeadsEnoughNeighborsIsDelayed(t *testing.T) {
 		for index := range uint32(minPassesPerCore * coreCount) {
 			table.record(newProgress(2+index, leaderCount))
 		}
+		setRate := func(rate float64) {
+			for _, state := range table.passes {
+				state.blockEntries, state.blockSeconds = rate, 1
+			}
+		}
+		setRate(minRatePerCore)
 		leader := &passState{progress: newProgress(2, leaderCount), blockSeconds: test.blockSeconds}
 		if actual := table.getPacingDelay(leader, coreCount); actual != test.expectedDelay {
 			t.Errorf("%s: expected the delay %v, actual %v", test.name, test.expectedDelay, actual)
@@ -43,6 +49,10 @@ func TestOnlyPassThatLeadsEnoughNeighborsIsDelayed(t *testing.T) {
 		}
 		if actual := table.getPacingDelay(&passState{progress: last, blockSeconds: 1}, coreCount); actual != 0 {
 			t.Errorf("%s: the delay of the last pass is %v", test.name, actual)
+		}
+		setRate(minRatePerCore / (minPassesPerCore + 1))
+		if actual := table.getPacingDelay(leader, coreCount); actual != 0 {
+			t.Errorf("%s: the delay is %v although the passes pause", test.name, actual)
 		}
 	}
 }
