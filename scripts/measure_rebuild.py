@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times the rebuild of one node's emptied disks on a local cluster, with each executable in turn.
 
-Each rebuilt shard file must equal the one that was deleted. At the end, every object is read with `parity` other nodes stopped.
+Each rebuilt shard file must equal the one that was deleted. At the end, every object is read without the nodes of `parity` other disks.
 Each run prints one line of JSON. It needs Linux, and no Python package. Example:
 
     go test -c ./internal/cluster/rpc
@@ -253,11 +253,11 @@ def main() -> None:
                 result.update(limits=limits, share_of_limit=round(result["mebibytes_per_second"] / statistics.mean(limits), 2))
             print(json.dumps(result), flush=True)
         with contextlib.closing(Cluster(options.executables[-1], directory, options, options.setup_cores)) as cluster:
-            for index in range(options.parity):
+            for index in range(options.parity * min(options.nodes, options.set_size) // options.set_size):
                 cluster.stop_node(index)
             with ThreadPoolExecutor(len(os.sched_getaffinity(0)) + 1) as pool:
-                list(pool.map(lambda index: check_object(cluster, options.parity, digests, index), range(len(digests))))
-        print(json.dumps({"objects_read_without_parity_nodes": len(digests)}))
+                list(pool.map(lambda index: check_object(cluster, options.nodes - 1, digests, index), range(len(digests))))
+        print(json.dumps({"objects_read_without_parity_disks": len(digests)}))
 
 
 if __name__ == "__main__":
