@@ -2,7 +2,7 @@
 
 **Problem.** A proxy spent 245 us on a page on the full rig, but 150 to 180 us in local passes of 3 million keys. [The first design](../tools/proxy-speed.md) assumed that listers which start together stay together, because the leader pays for the rendering.
 
-That holds for 8 listers, and not for 18. Their span grew throughout a pass: 11 pages at the start, 40 after half of it, and 77 after 3 million keys. The scheduler favors some listers by up to 2.5%.
+That holds for 8 listers, and not for 18. Their span grew throughout a pass: 11 pages at the start, 40 after half of it, and 77 after 3 million keys. So their speeds differ by about 2.5%.
 In a looped wave, 30% of the XML was in ordinary memory after 20 million keys, because the 19 huge pages were in use, and the kernel copied it for each lister. Beyond the cache's 85 MB, groups render separately. A pass of the full rig has 40 million keys.
 
 ## Options
