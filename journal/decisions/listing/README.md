@@ -23,6 +23,8 @@
 | [grid](grid.md) | One rule of routing for 1,000 nodes, and owners that report progress. |
 | [shared-pages](shared-pages.md) | XML that listers share, sent with `vmsplice`; what failed for writes, HTTP and the proxy. |
 | [proxy-render-ahead](proxy-render-ahead.md) | Rendering ahead, fewer threads and other attempts on a client with 4 cores; none is kept. |
+| [page-loop](page-loop.md) | Where a proxy's time for a shared page goes; one goroutine for a connection's pages, and one `vmsplice` for each. |
+| [proxy-pacing](proxy-pacing.md) | Listers drift apart in a long pass, so the leaders are delayed. |
 | [deleted-prefixes](deleted-prefixes.md) | Skip tombstones by range digests, also during their deletion, and compact a purge's markers. |
 | [long-keys](long-keys.md) | What keys of 1,000 random bytes cost. |
 | [version-listing](version-listing.md) | Merge heads and entries; promises that made feeds walk again; `undelete`. |

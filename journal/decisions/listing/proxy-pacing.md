@@ -17,6 +17,10 @@ In a looped wave, 30% of the XML was in ordinary memory after 20 million keys, b
 With [the method of the page loop](page-loop.md#method), pacing alone lowered the proxy's CPU time from 185 to 176 us for a page, and its peak memory from 284 to 206 MiB. Those runs covered about 15 million keys for each lister, so a longer pass should gain more.
 
 A pass is delayed only among at least two passes for each core that have asked for a page in the last 50 ms. So a few fast clients, or many slow ones, never wait.
+It never waits for another pass: the delay is at most 3 ms for a block, and a pass that has stalled for 50 ms delays nobody.
+
+**That count was not enough.** 18 listers that paused for 1 to 8 ms after each page left the cores half idle, and took 1,206 us of core time for a page instead of 1,114. So the passes must also list a million keys a second for each core (2fcedb79).
+Those listers reach 0.9 million, and listers without a pause 2.2 million. The cost: a client whose host takes half of its time reached 0.64 million, and is not paced although its cores are busy.
 
 Wrong guess: a trace of context switches showed three or four idle cores and no running lister for 5% of the time, which looked like listers that wait for one rendering. Rendering ahead left the idle time at 71 us for a page, against 75.
 
