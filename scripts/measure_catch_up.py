@@ -105,6 +105,7 @@ def measure_catch_up(cluster: Cluster, arguments: argparse.Namespace) -> dict[st
     (cluster.directory / "metrics.json").write_text(json.dumps(metrics, indent=0))
     result = {
         "vote_seconds": vote_seconds if has_voted else None,
+        "records_per_second": (sum_metric(metrics, "node_disk_missing_objects") + metrics["heal_rebuilt_payloads_total"]) / vote_seconds,
         "emptied_cpu_seconds": cluster.read_cpu_seconds()[EMPTIED_INDEX],
         "emptied_peak_mib": cluster.read_memory_mib("VmHWM")[EMPTIED_INDEX],
         "source_cpu_seconds": costs[0] - costs_before[0],
