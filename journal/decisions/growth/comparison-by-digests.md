@@ -28,7 +28,7 @@ The others are scanned. The code that decides (I5) sees the same pages as before
 - A digest reflects the last synced batch, whereas a scan may also see the batch in flight. That batch is after the source's registration, so it is behind the cursor that the catch-up stores.
 - A catch-up first waits for its own disk's digests, which every start computes in one scan. Otherwise 16 plain scans would compete with that one. A source that has no digests yet sends its run.
 - Where a digest differs, the own disk is scanned again with those sources. The call then has a latency by which to judge slow disks, as before.
-- A blank or retired disk scans all sources. So does every comparison for its first page, and for records that are not objects, which have no digests.
+- A blank or retired disk scanned all sources, until [a later change](bulk-catch-up.md). So does every comparison for its first page, and for records that are not objects, which have no digests.
 - The coordinator's comparison reads its pages in the same way.
 
 ## Measurements
