@@ -4,6 +4,7 @@
 | --- | --- |
 | [catch-up](catch-up.md) | Boot numbers, cursors and floors, so that a restart costs only what the disk missed. |
 | [comparison-by-digests](comparison-by-digests.md) | A comparison of all records scans one disk, and the others only where their range digests differ. |
+| [bulk-catch-up](bulk-catch-up.md) | A blank disk receives each record once, and postpones its compactions and digests. |
 | [deferred-backlog](deferred-backlog.md) | An intact disk votes after copying the last second of the logs, and why that is safe. |
 | [healing-coordinator](healing-coordinator.md) | One coordinator follows a set's change logs, purges and cleans up. |
 | [growth](growth.md) | Decide a move's switch first, and let each disk hand off by itself. |
