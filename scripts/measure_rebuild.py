@@ -108,9 +108,10 @@ class Cluster:
     def list_disks(self, index: int) -> list[Path]:
         return [Path(disk["path"]) for disk in self.info["nodes"][index]["disks"]]
 
-    def hash_shard_files(self, index: int) -> dict[Path, tuple[int, int]]:
+    def hash_shard_files(self, index: int) -> set[tuple[int, int]]:
+        """Returns sizes and checksums without paths, because the files of a completed upload also have the names of its parts for a while."""
         paths = [path for disk in self.list_disks(index) for path in disk.glob("**/shardwalk-shards/*/*")]
-        return {path: (path.stat().st_size, zlib.crc32(path.read_bytes())) for path in paths}
+        return {(path.stat().st_size, zlib.crc32(path.read_bytes())) for path in paths}
 
 
 def put_object(cluster: Cluster, index: int, body: bytes, part_bytes: int) -> None:
@@ -186,7 +187,7 @@ def measure_rebuild(cluster: Cluster, digests: list[bytes], client_kind: str | N
     for disk in cluster.list_disks(victim):
         shutil.rmtree(disk)
         disk.mkdir(mode=0o700)
-    byte_count, samples = sum(size for size, _ in expected_files.values()), []
+    byte_count, samples = sum(size for size, _ in expected_files), []
     with contextlib.ExitStack() as stack:
         if client_kind:
             stack.enter_context(measure_clients(cluster, digests, client_kind, result.setdefault("clients_during", {})))
@@ -201,7 +202,7 @@ def measure_rebuild(cluster: Cluster, digests: list[bytes], client_kind: str | N
         seconds, cpu_seconds = time.monotonic() - start_time, cluster.read_cpu_seconds() - start_cpu_seconds
     if (actual_files := cluster.hash_shard_files(victim)) != expected_files:
         # An upload to overloaded nodes can leave an abandoned file, which is not rebuilt.
-        absent, added = expected_files.items() - actual_files.items(), actual_files.items() - expected_files.items()
+        absent, added = expected_files - actual_files, actual_files - expected_files
         raise RuntimeError(f"the rebuilt shard files differ from the deleted ones: {absent=}, {added=}")
     first, last = (next(sample for sample in samples if sample[1] >= share * samples[-1][1]) for share in (0.1, 0.9))
     return {
