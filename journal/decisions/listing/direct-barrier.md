@@ -54,6 +54,21 @@ Gateways already call the feed servers themselves, so the direct route gains not
 
 Wrong guesses: that waits for the previous round were most of the page (they are a fifth), and that the standby's answers are free because it follows the same logs (it polls 4 times a second until it is asked). The first build also forgot a group's standby whenever that had declined a block; `TestDirectBarriersReflectEachWrite` found it.
 
+## Result
+
+Options 1 and 4 against the commit before them, alternately: 300,000 objects, 36 listers behind 2 proxies, 300 writes a second, 4 s. The seed decides which nodes pause most.
+
+| pages a second | before | after | ratio |
+| --- | --- | --- | --- |
+| V1, seed 1 | 1,596, 1,671, 1,635 | 2,136, 2,081, 2,185 | 1.25 to 1.34 |
+| V1, seed 2 | 1,262, 1,322, 1,333 | 1,953, 2,059, 2,091 | 1.55 to 1.57 |
+| `start-after`, seed 1 | 1,796, 1,581, 1,812 | 2,280, 2,375, 2,384 | 1.27 to 1.50 |
+| tokens, seed 2 | 15,626, 16,560, 18,307 | 17,198, 18,076, 17,259 | 0.94 to 1.10 |
+
+The median V1 page went from 20 and 25 ms to 15 and 16 ms, so the choice of slow nodes now hardly matters. Option 4 was not timed apart from option 1. The servers' CPU time for a page fell by a fifth, and the proxy's rose by 0.15 ms. The p99 of writes stayed at 42 to 51 ms beside markers.
+
+On 16 virtual machines (one group) with 3 clients of 18 listers and 820 writes a second, V1 went from 690 to 885 pages a second for each client to 1,020 to 1,080 (e21f50dd). With `start-after`, the median page took 8.7 ms for one lister without writes, 11.7 ms for 18, and 15.1 ms with writes too. Three times the rate needs about 8.5 ms. The 3.4 ms that come with writes were not traced.
+
 ## Since 0.3.2
 
 With the SIGSTOP rig, 72 listers behind 4 proxies and 600 writes a second, alternately. Each build loaded its own cluster, with another seed; the feed servers and their pauses were the same.
@@ -64,7 +79,18 @@ With the SIGSTOP rig, 72 listers behind 4 proxies and 600 writes a second, alter
 | proxied, second wave | 3,223, 3,160, 3,219 | 2,610, 2,605, 2,489 |
 | direct | 2,144, 1,962, 2,095 | 1,983, 1,887, 1,842 |
 
-So the proxied rate had fallen to 0.76 to 0.89 there, and the direct one to 0.88 to 0.96. The cause was not found: the steps and the pacing of a barrier are unchanged, and the only new wait, for the bucket's record, occurs once a second.
+That looked like a fall to 0.76 to 0.89. It mostly vanished on the final rig, with copies of one cluster of 300,000 objects that 0.3.2 had loaded, and the builds in turn:
+
+| commit | proxied pages a second | the lister's CPU ms a page |
+| --- | --- | --- |
+| d802bf2 (0.3.2) | 2,498, 2,668, 2,303 | 0.63 to 0.70 |
+| 89d424f8 | 2,464, 2,505, 2,419 | 1.87 to 1.88 |
+| 93b6a1e9 | 2,386, 2,267, 2,417 | 1.88 to 1.98 |
+| 8cd3a2d1 (0.4.0) | 2,392, 2,390, 2,270 | 1.82 to 1.86 |
+| b72222d0 | 2,279, 2,315, 2,255 | 1.81 to 1.92 |
+| b0a7c5f1 | 2,308, 2,294, 2,382 | 1.86 to 1.96 |
+
+The median fell to 0.92, within the range of 0.3.2, and no single step shows in the rate. One step shows in the lister: since 584ec307 a V1 entry has an `Owner`, as in S3, and a page costs the lister 1.2 ms more. That is about the 1.6 ms by which the median page grew. The first comparison had fewer idle cores, so it probably felt that time more; its other seed was not ruled out. The barrier's steps and pacing are unchanged, and nothing was reverted.
 
 ## What stands in the way
 
