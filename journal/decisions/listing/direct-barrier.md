@@ -67,7 +67,7 @@ Options 1 and 4 against the commit before them, alternately: 300,000 objects, 36
 
 The median V1 page went from 20 and 25 ms to 15 and 16 ms, so the choice of slow nodes now hardly matters. Option 4 was not timed apart from option 1. The servers' CPU time for a page fell by a fifth, and the proxy's rose by 0.15 ms. The p99 of writes stayed at 42 to 51 ms beside markers.
 
-On 16 virtual machines (one group) with 3 clients of 18 listers and 820 writes a second, V1 went from 690 to 885 pages a second for each client to 1,020 to 1,080 (e21f50dd). With `start-after`, the median page took 8.7 ms for one lister without writes, 11.7 ms for 18, and 15.1 ms with writes too. Three times the rate needs about 8.5 ms. The 3.4 ms that come with writes were not traced.
+On 16 virtual machines (one group) with 3 clients of 18 listers and 820 writes a second, V1 went from 690 to 885 pages a second for each client to 1,020 to 1,080, with options 1 and 3; option 4 has not run there. With `start-after`, the median page took 8.7 ms for one lister without writes, 11.7 ms for 18, and 15.1 ms with writes too. Three times the rate needs about 8.5 ms. The 3.4 ms that come with writes were not traced.
 
 ## Since 0.3.2
 
