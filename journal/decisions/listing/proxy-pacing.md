@@ -19,8 +19,18 @@ With [the method of the page loop](page-loop.md#method), pacing alone lowered th
 A pass is delayed only among at least two passes for each core that have asked for a page in the last 50 ms. So a few fast clients, or many slow ones, never wait.
 It never waits for another pass: the delay is at most 3 ms for a block, and a pass that has stalled for 50 ms delays nobody.
 
-**That count was not enough.** 18 listers that paused for 1 to 8 ms after each page left the cores half idle, and took 1,206 us of core time for a page instead of 1,114. So the passes must also list a million keys a second for each core (2fcedb79).
+**The rate.** 18 listers that paused for 1 to 8 ms after each page left the cores half idle, and took 1,206 us of core time for a page instead of 1,114. So the passes must also list a million keys a second for each core (2fcedb79).
 Those listers reach 0.9 million, and listers without a pause 2.2 million. The cost: a client whose host takes half of its time reached 0.64 million, and is not paced although its cores are busy.
+
+A later series did not confirm that loss. Each lister draws its pause anew in each run, so that shape cannot resolve less than about 10%. The condition stays, because a delay on idle cores can only cost. Medians of six runs of 25 s:
+
+| | proxy, us | peak, MiB | pass, us | pass with pauses, us |
+| --- | --- | --- | --- | --- |
+| no pacing | 155 | 240 | 436 (418 to 476) | 1,186 (954 to 1,311) |
+| pacing at any rate | 152 | 203 | 440 (423 to 472) | 1,209 (1,125 to 1,305) |
+| **pacing from that rate on** | 152 | 204 | 435 (426 to 475) | 1,248 (1,077 to 1,362) |
+
+So in runs of 13 million keys, pacing saves memory and 2 to 5% of the proxy's time, but does not shorten the pass. A pass of 40 million keys was not timed.
 
 Wrong guess: a trace of context switches showed three or four idle cores and no running lister for 5% of the time, which looked like listers that wait for one rendering. Rendering ahead left the idle time at 71 us for a page, against 75.
 
