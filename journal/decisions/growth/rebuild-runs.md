@@ -84,7 +84,7 @@ Not built: a chain in which each source adds its share to a partial sum. It keep
 
 | requests | rate, before | after | p99, before | after | rebuild's time, before | after |
 | --- | --- | --- | --- | --- | --- | --- |
-| GETs of 16 MiB | 1.02, 1.23 | 0.97, 0.84 | 1.0, 1.1 | 1.2, 1.7 | 94, 7 s | 40, 4 s |
+| GETs of 16 MiB | 1.02, 1.23, 0.97 | 0.97, 0.84, 0.68 | 1.0, 1.1, 1.2 | 1.2, 1.7, 2.1 | 94, 7, 4 s | 40, 4, 4 s |
 | PUTs of 1 KiB | 1.07, 0.79, 0.84, 0.76 | 0.85, 0.83, 0.83, 0.72 | 0.8, 1.3, 1.4, 1.1 | 1.5, 1.1, 2.0, 1.9 | 59, 9, 15, 10 s | 26, 8, 5, 7 s |
 | pages | 0.84, 0.74 | 0.88, **0.42** | 1.3, 1.8 | 1.2, **7.5** | 12, 10 s | 6, 2 s |
 
