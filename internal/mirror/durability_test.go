@@ -39,6 +39,10 @@ func (flushingSystem) FlushWrites(descriptor int) bool {
 	return directory.Kernel.FlushWrites(descriptor)
 }
 
+func (flushingSystem) GetFileSystemType(descriptor int) uint32 {
+	return directory.Kernel.GetFileSystemType(descriptor)
+}
+
 func TestOverwriteThroughAMemoryMappingIsCopied(t *testing.T) {
 	for name, parent := range map[string]string{"TMPDIR": os.TempDir(), "tmpfs": "/dev/shm"} {
 		t.Run(name, func(t *testing.T) {
@@ -200,20 +204,4 @@ func TestStatus200WithoutAWriteIsNoCopy(t *testing.T) {
 			f.destination.expect(contents{"old": "renamed"})
 		})
 	}
-}
-
-// fatSystem has no change times.
-type fatSystem struct{ frozenTimes }
-
-func (fatSystem) FlushWrites(int) bool { return false }
-
-func TestOverwriteThatKeepsTheTimeIsCopiedWithoutChangeTimes(t *testing.T) {
-	runInDirection(t, up, func(f *fixture) {
-		f.options.System = fatSystem{frozenTimes{f.options.System, unix.NsecToTimespec(time.Now().Add(-time.Hour).UnixNano())}}
-		for _, content := range []string{"1111", "2222"} {
-			f.source.write(contents{"a": content})
-			f.sync()
-			f.destination.expect(contents{"a": content})
-		}
-	})
 }

@@ -108,6 +108,9 @@ func (unsyncedSystem) SyncFile(int) error { return nil }
 
 func (unsyncedSystem) FlushWrites(int) bool { return true }
 
+// GetFileSystemType returns that of ext4, wherever TMPDIR is.
+func (unsyncedSystem) GetFileSystemType(int) uint32 { return 0xef53 }
+
 func (f *fixture) newSide(name string, isDirectory bool) *testSide {
 	if isDirectory {
 		path := filepath.Join(f.TempDir(), name)

@@ -78,6 +78,7 @@ func (p *pair) open(ctx context.Context, source, destination Location) (err erro
 	}
 	p.state = new(state.Store)
 	if side, isDirectory := p.destination.(*directory.Directory); isDirectory {
+		side.IsDestination = true
 		return p.openDirectoryState(side)
 	}
 	return p.openBucketState(ctx, p.destination.(*bucket.Bucket), sourceIdentity+"\n"+destinationIdentity)

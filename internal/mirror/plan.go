@@ -122,6 +122,10 @@ func (p *planner) visitName(name []byte, destination, source *inventory.Entry) e
 	case source.Size == storage.SizeOfParent || p.isIgnored(name, source):
 		return nil
 	}
+	// An earlier release may have saved the record, or a run that saw the same file through another mount.
+	if side, isDirectory := p.source.(*directory.Directory); hasRecord && isDirectory && !side.HasTrustedTimes(name) {
+		record = state.Record{}
+	}
 	switch action := p.equality.selectAction(name, source, destination, record, hasRecord); action {
 	case actionRecord:
 		p.state.Put(name, state.NewRecord(source, destination, 0))

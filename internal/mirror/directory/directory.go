@@ -36,6 +36,8 @@ type Directory struct {
 	SkipsTree func(name []byte) bool
 	// Peer is the other side, if that is a directory. A listing fails if it overlaps, and new directories get its permissions.
 	Peer *Directory
+	// IsDestination makes the times of a file count on every file system, as they do for a copy.
+	IsDestination bool
 
 	system System
 	// path is absolute, and has no symbolic links.
@@ -56,6 +58,7 @@ type Directory struct {
 	syncsEachFile bool
 	// keepsMarkers is set by Prepare.
 	keepsMarkers bool
+	trust        trustMap
 	// probeName is unique to this run, and starts the name of each probe for an overlap. No listing has those.
 	probeName string
 	// mounts are opened once, by the first listing of Peer.

@@ -157,7 +157,12 @@ func (d *Directory) ReadStart(name string, buffer []byte) error {
 // may be a write in progress, for which FlushWrites would wait, or which it cannot detect, as with direct I/O.
 func (d *Directory) settleFile(descriptor int, stat *unix.Stat_t) bool {
 	writeDuration := time.Duration(min(stat.Size, maxWriteBytes)) * time.Second / minWriteBytesPerSecond
-	return time.Since(time.Unix(stat.Ctim.Unix())) > clockTolerance+writeDuration && d.system.FlushWrites(descriptor)
+	if time.Since(time.Unix(stat.Ctim.Unix())) <= clockTolerance+writeDuration {
+		return false
+	} else if !d.isTrusted(descriptor) {
+		return d.IsDestination
+	}
+	return d.system.FlushWrites(descriptor)
 }
 
 type fileReader struct {

@@ -35,8 +35,10 @@ type System interface {
 	SyncAll(descriptor int) error
 	// SyncFile makes one file or directory durable.
 	SyncFile(descriptor int) error
+	// GetFileSystemType returns the magic number of statfs, or zero if it is unknown.
+	GetFileSystemType(descriptor int) uint32
 	// FlushWrites waits for the write calls in progress on a file, and write-protects its memory mappings. It reports
-	// whether every later write sets the change time.
+	// its success. Every later write then sets the change time, if the file system satisfies isTrustedType.
 	FlushWrites(descriptor int) bool
 }
 

@@ -33,6 +33,12 @@ func getFileSystemType(descriptor int) uint32 {
 	return uint32(stat.Type)
 }
 
+func (kernel) GetFileSystemType(descriptor int) uint32 { return getFileSystemType(descriptor) }
+
+func isTrustedType(fileSystemType uint32) bool {
+	return slices.Contains(writebackTypes, fileSystemType)
+}
+
 func (kernel) IsLocal(descriptor int) bool {
 	return slices.Contains(localTypes, getFileSystemType(descriptor))
 }
@@ -41,14 +47,11 @@ func (k kernel) FlushWrites(descriptor int) bool {
 	// A buffered write holds the inode's lock, which this seek takes on ext4 and Btrfs. On XFS every read takes it.
 	_, _ = unix.Seek(descriptor, 0, unix.SEEK_DATA)
 	// A store to a mapped page sets the times only if the page is write-protected, which its writeback causes.
-	switch fileSystemType := getFileSystemType(descriptor); {
-	case !slices.Contains(writebackTypes, fileSystemType):
-		return false
-	case slices.Contains(localTypes, fileSystemType): // Unlike an fsync, this sends no cache flush to the drive.
+	if k.IsLocal(descriptor) { // Unlike an fsync, this sends no cache flush to the drive.
 		return retryInterrupted(func() error { return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) }) == nil
-	default: // A network file system may send its pages only for an fsync.
-		return ignoreUnsupportedSync(k.SyncFile(descriptor)) == nil
 	}
+	// A network file system may send its pages only for an fsync.
+	return ignoreUnsupportedSync(k.SyncFile(descriptor)) == nil
 }
 
 func (kernel) GetAttribute(descriptor int, name string) (bool, error) {

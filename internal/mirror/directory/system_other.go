@@ -8,6 +8,10 @@ func (kernel) SyncAll(int) error { return unix.Sync() }
 
 func (kernel) IsLocal(int) bool { return false }
 
+func (kernel) GetFileSystemType(int) uint32 { return 0 }
+
+func isTrustedType(uint32) bool { return true }
+
 func (k kernel) FlushWrites(descriptor int) bool {
 	return ignoreUnsupportedSync(k.SyncFile(descriptor)) == nil
 }

@@ -32,7 +32,9 @@ type statBatch struct {
 	// parent is open until a later batch closes it.
 	parent     int
 	parentName string
-	bases      []string
+	// parentDevice is zero if it is unknown.
+	parentDevice uint64
+	bases        []string
 	// entries are set once isDone is closed. Their keys and ETags are in one allocation.
 	entries []inventory.Entry
 	isDone  chan struct{}
@@ -172,9 +174,10 @@ func (w *walk) walkDirectory(ctx context.Context, parent int, base, name string)
 
 func (w *walk) walkChildren(ctx context.Context, descriptor int, name string, children sorted.Iterator) error {
 	var bases []string
+	device := w.recordDirectoryTrust(descriptor, name)
 	emitFiles := func() {
 		if len(bases) > 0 {
-			batch := &statBatch{parent: descriptor, parentName: name, bases: bases, isDone: make(chan struct{})}
+			batch := &statBatch{parent: descriptor, parentName: name, parentDevice: device, bases: bases, isDone: make(chan struct{})}
 			w.unstatted <- batch
 			w.ordered <- batch
 			bases = nil
@@ -212,6 +215,9 @@ func (w *walk) statEntries(batch *statBatch) {
 			entry.Size, text = storage.SizeOfUnreadable, append(text, w.wrapError("stat", batch.parentName+base, err).Error()...)
 		case hasType(&stat, unix.S_IFREG):
 			entry.Size, entry.ModifiedMillis, text = stat.Size, getModifiedMillis(&stat), appendETag(text, &stat)
+			if device := getDevice(&stat); device != batch.parentDevice {
+				w.recordFileTrust(batch, base, device)
+			}
 		case hasType(&stat, unix.S_IFLNK):
 			// A final slash follows the link. A target that cannot be examined may be a directory.
 			if err := w.system.Stat(batch.parent, base+"/", &stat); !isMissing(err) {
