@@ -343,7 +343,9 @@ func (r *versionRemoval) deleteEntryUnderPromise(ctx context.Context, succession
 	entryKey := record.GetEntryKey(r.head.Key, r.id)
 	// Nothing else would keep the next version's time above this one's once the tombstone is purged.
 	if next.isNewest && !r.id.IsNull() {
-		if _, err := r.store.client.WriteRecord(ctx, succession.NewTarget(record.GetRetiredIDKey(entryKey)), record.KindValue, nil); err != nil {
+		retired := succession.NewTarget(record.GetRetiredIDKey(entryKey))
+		retired.MinWriteMillis = succession.GetRemovalClockMillis() // The block API reports it as the time of the removal.
+		if _, err := r.store.client.WriteRecord(ctx, retired, record.KindValue, nil); err != nil {
 			return err
 		}
 	}
