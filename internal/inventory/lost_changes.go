@@ -11,11 +11,19 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
+
+// passSummary identifies a pass whose rows need its changes.
+type passSummary struct {
+	keySummary
+	StartedAt   time.Time `json:"started_at"`
+	ChangeCount int       `json:"changed_keys"`
+}
 
 // readChangedSummaries returns the summary of the rows that need the changes of the scope file at path, and that of the rows
 // which needed those of the file that it has replaced. Each is zero if there are none, or if the file cannot be read.
-func readChangedSummaries(path string) (own, replaced keySummary) {
+func readChangedSummaries(path string) (own, replaced passSummary) {
 	file, err := os.Open(path)
 	if err != nil {
 		return own, replaced
@@ -28,19 +36,20 @@ func readChangedSummaries(path string) (own, replaced keySummary) {
 	var record scopeRecord
 	if json.Unmarshal(line, &record) != nil {
 		return own, replaced
-	} else if record.ChangeCount > 0 && !record.AreChangesApplied {
-		own = record.keySummary
+	} else if record.NeedsChanges {
+		own = passSummary{record.keySummary, record.StartedAt, record.ChangeCount}
 	}
 	return own, record.Replaced
 }
 
 // CheckChanges fails, once the manifest has been read, if keys changed during its pass that it can no longer name. A manifest
-// without a record may be of another tool, so that needs a record of the same rows beside it, or beside newerPath.
+// without a record may be of another tool, and one with a matching record may be of that record's pass. So both need the
+// record of another pass with the same rows beside the manifest, or beside newerPath.
 // newerPath is the manifest that it is compared with, or empty.
 func (m *ManifestFile) CheckChanges(newerPath string) error {
-	if m.HasLostChanges() && m.HasScope() && !m.scope.AreChangesApplied {
+	if m.HasLostChanges() && m.HasScope() && m.scope.NeedsChanges {
 		return fmt.Errorf("manifest %s lacks the keys that changed during its pass: %s", m.Path, m.end.Reason)
-	} else if m.HasScope() || m.keys == (keySummary{}) {
+	} else if m.HasScope() && !m.mayHaveStaleScope() || m.keys == (keySummary{}) {
 		return nil
 	}
 	for _, directory := range slices.Compact([]string{filepath.Dir(m.Path), filepath.Dir(cmp.Or(newerPath, m.Path))}) {
@@ -50,14 +59,33 @@ func (m *ManifestFile) CheckChanges(newerPath string) error {
 				continue
 			}
 			path := filepath.Join(directory, entry.Name())
+			if m.HasScope() && path == filepath.Clean(m.scopeOrigin) {
+				continue // The pass that it has replaced is an earlier one.
+			}
 			switch own, replaced := readChangedSummaries(path); {
-			case own == m.keys && path != filepath.Clean(getScopePath(newerPath)): // A later pass may have the same rows.
+			case m.mayBeOfPass(own) && path != filepath.Clean(getScopePath(newerPath)): // A later pass may have the same rows.
 				return fmt.Errorf("manifest %s lacks the keys that changed during its pass, which %s has; copy that file to %s", m.Path, path, getScopePath(m.Path))
-			case replaced == m.keys:
+			case m.mayBeOfPass(replaced):
 				return fmt.Errorf("manifest %s lacks the keys that changed during its pass, which %s had before it was replaced; "+
 					"copy and rename a manifest NAME together with .NAME.scope", m.Path, path)
 			}
 		}
 	}
 	return nil
+}
+
+// mayHaveStaleScope reports whether the rows were written after their scope file, which then may have outlived an earlier
+// manifest with the same keys. A listing writes its scope file last. The record of Parquet is in no such file.
+func (m *ManifestFile) mayHaveStaleScope() bool {
+	info, err := os.Stat(m.Path)
+	scopeInfo, scopeErr := os.Stat(m.scopeOrigin)
+	return err == nil && scopeErr == nil && !scopeInfo.ModTime().After(info.ModTime())
+}
+
+// mayBeOfPass reports whether other has the manifest's rows, and is neither the pass of its record nor an earlier one.
+func (m *ManifestFile) mayBeOfPass(other passSummary) bool {
+	scope := m.getScope()
+	// Start times are whole seconds.
+	return other.keySummary == m.keys &&
+		(scope == nil || other.StartedAt.After(scope.StartedAt) || other.StartedAt.Equal(scope.StartedAt) && other.ChangeCount != scope.ChangeCount)
 }

@@ -61,10 +61,10 @@ type scopeRecord struct {
 	Reason          string          `json:"reason,omitempty"`
 	ChangeCount     int             `json:"changed_keys,omitzero"`
 	RemovedVersions removedVersions `json:"removed_versions,omitzero"`
-	// AreChangesApplied means that the rows have the changes already, and are complete without them.
-	AreChangesApplied bool `json:"applied,omitzero"`
-	// Replaced summarizes the rows of the scope file that this one has replaced, if that had changes. They may still be in use.
-	Replaced keySummary `json:"replaced,omitzero"`
+	// NeedsChanges means that the rows are incomplete without the changes. Release 0.4.0 did not record whether it had applied them.
+	NeedsChanges bool `json:"needs_changes,omitzero"`
+	// Replaced describes the scope file that this one has replaced, if that had NeedsChanges. Its rows may still be in use.
+	Replaced passSummary `json:"replaced,omitzero"`
 }
 
 // encodeScopeRecord returns the record of the latest scan, without its changes.
@@ -73,7 +73,7 @@ func (s *Source) encodeScopeRecord(keys keySummary) ([]byte, error) {
 		keys.ETagDigest = 0 // A resumed manifest may lack that of its first part.
 	}
 	return json.Marshal(scopeRecord{scopeRecordVersion, s.Location, s.origin, s.Filter, keys, s.end.StartedAt, s.end.IsExact, s.end.Reason, s.end.ChangeCount,
-		s.end.removedVersions, s.AppliesChanges && s.end.ChangeCount > 0, s.replaced})
+		s.end.removedVersions, !s.AppliesChanges && s.end.ChangeCount > 0, s.replaced})
 }
 
 // decodeScopeRecord refuses an unknown field, which could narrow the scope. It passes the record's changes to end.

@@ -64,7 +64,7 @@ type Source struct {
 	end       *PassEnd
 	isWatched bool
 	// replaced is scopeRecord.Replaced.
-	replaced keySummary
+	replaced passSummary
 	// resumed, if set, is the first part of the scan. No other origin is accepted.
 	resumed *checkpoint
 }

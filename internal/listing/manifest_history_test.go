@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -102,6 +103,76 @@ func TestManifestThatNeedsNoChangesMayBeRenamed(t *testing.T) {
 	})
 }
 
+// The first pass has the rows of the second, without or with a change. Only the second one's manifest is renamed.
+func TestStaleScopeRecordHidesNoLostChanges(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		for _, hasChange := range []bool{false, true} {
+			previous := f.writeManifest(f.newHookedSource(passHooks{afterFirstBlock: func() {
+				if hasChange {
+					f.put("a-earlier")
+				}
+			}}), inventory.CSV)
+			f.remove("a-earlier")
+			time.Sleep(2 * time.Second)
+			currentPath := filepath.Join(filepath.Dir(previous.Path), "current")
+			writeCurrent := func(hooks passHooks) {
+				_, err := inventory.WriteFile(t.Context(), f.newHookedSource(hooks), inventory.CSV, currentPath, false)
+				requireNoError(t, err)
+			}
+			checkPrevious := func() error {
+				listRewrites(t, previous, f.newHookedSource(passHooks{}))
+				return previous.CheckChanges("")
+			}
+			writeCurrent(passHooks{afterFirstBlock: func() { f.put("a-created") }})
+			f.remove("a-created")
+			scopePath := filepath.Join(filepath.Dir(previous.Path), "."+filepath.Base(previous.Path)+".scope")
+			requireNoError(t, errors.Join(os.Chtimes(previous.Path, time.Time{}, time.Unix(1, 0)), os.Chtimes(scopePath, time.Time{}, time.Unix(2, 0))))
+			requireNoError(t, checkPrevious())
+			requireNoError(t, os.Rename(currentPath, previous.Path))
+			for _, expected := range []string{"copy that file", "before it was replaced"} {
+				if err := checkPrevious(); err == nil || !strings.Contains(err.Error(), expected) {
+					t.Errorf("hasChange=%t: expected an error with %q, actual %v", hasChange, expected, err)
+				}
+				writeCurrent(passHooks{})
+			}
+		}
+	})
+}
+
+func TestManifestThatIsCopiedAfterItsScopeFileIsAccepted(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		current := f.writeManifest(f.newHookedSource(passHooks{afterFirstBlock: func() { f.put("a-created") }}), inventory.CSV)
+		directory, name := filepath.Split(current.Path)
+		for _, names := range [][2]string{{"." + name + ".scope", ".previous.scope"}, {name, "previous"}} {
+			content, err := os.ReadFile(directory + names[0])
+			requireNoError(t, errors.Join(err, os.WriteFile(directory+names[1], content, 0o600)))
+		}
+		_, err := inventory.WriteFile(t.Context(), f.newHookedSource(passHooks{}), inventory.CSV, current.Path, false)
+		requireNoError(t, err)
+		previous := &inventory.ManifestFile{Path: directory + "previous"}
+		requireDiff(t, previous, current)
+		requireNoError(t, previous.CheckChanges(current.Path))
+	})
+}
+
+// Release 0.4.0 wrote the same fields with and without --apply-changes.
+func TestAppliedManifestOfAnEarlierReleaseMayBeRenamed(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		source := f.newHookedSource(passHooks{afterFirstBlock: func() { f.put("a-applied") }})
+		source.AppliesChanges = true
+		current := f.writeManifest(source, inventory.CSV)
+		editScopeFile(t, current.Path, `("changed_keys":1).*(,"changes")`, "$1$2")
+		previous := &inventory.ManifestFile{Path: filepath.Join(filepath.Dir(current.Path), "previous")}
+		requireNoError(t, os.Rename(current.Path, previous.Path))
+		for range 2 {
+			requireDiff(t, previous, f.newHookedSource(passHooks{}))
+			requireNoError(t, previous.CheckChanges(""))
+			_, err := inventory.WriteFile(t.Context(), f.newHookedSource(passHooks{}), inventory.CSV, current.Path, false)
+			requireNoError(t, err)
+		}
+	})
+}
+
 func TestKnownBugManifestThatIsMovedAwayFromItsRecordHidesADeletion(t *testing.T) {
 	var violation error
 	t.Cleanup(func() { knownbug.ReportOutcome(t, "K3", violation) })
@@ -112,6 +183,44 @@ func TestKnownBugManifestThatIsMovedAwayFromItsRecordHidesADeletion(t *testing.T
 		f.remove("a-created")
 		if changes := listRewrites(t, previous, f.newHookedSource(passHooks{})); len(changes) == 0 && previous.CheckChanges("") == nil {
 			violation = errors.New("the comparison succeeds without the deletion of a-created")
+		}
+	})
+}
+
+// editScopeFile replaces the matches of pattern in the scope file of the manifest at path.
+func editScopeFile(t *testing.T, path, pattern, replacement string) {
+	scopePath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".scope")
+	content, err := os.ReadFile(scopePath)
+	requireNoError(t, errors.Join(err, os.WriteFile(scopePath, regexp.MustCompile(pattern).ReplaceAll(content, []byte(replacement)), 0o600)))
+}
+
+func TestKnownBugRenamedManifestOfAnEarlierReleaseHidesADeletion(t *testing.T) {
+	var violation error
+	t.Cleanup(func() { knownbug.ReportOutcome(t, "K3", violation) })
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		current := f.writeManifest(f.newHookedSource(passHooks{afterFirstBlock: func() { f.put("a-created") }}), inventory.CSV)
+		editScopeFile(t, current.Path, `,"needs_changes":true`, "")
+		previous := &inventory.ManifestFile{Path: filepath.Join(filepath.Dir(current.Path), "previous")}
+		requireNoError(t, os.Rename(current.Path, previous.Path))
+		f.remove("a-created")
+		if changes := listRewrites(t, previous, f.newHookedSource(passHooks{})); len(changes) == 0 && previous.CheckChanges("") == nil {
+			violation = errors.New("the comparison succeeds without the deletion of a-created")
+		}
+	})
+}
+
+// The edit stands for the Date header of an endpoint whose clock is 2 minutes ahead.
+func TestKnownBugChangedListLacksARemovalAfterAListingThroughAFastClock(t *testing.T) {
+	var violation error
+	t.Cleanup(func() { knownbug.ReportOutcome(t, "settlements-1b", violation) })
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		requireNoError(t, f.cluster.nodes[0].client.EnableVersioning(t.Context(), testBucket))
+		time.Sleep(time.Minute)
+		older := f.writeManifest(f.newHookedSource(passHooks{}), inventory.Text)
+		editScopeFile(t, older.Path, `"started_at":"[^"]*"`, fmt.Sprintf(`"started_at":%q`, time.Now().Add(2*time.Minute).UTC().Format(time.RFC3339)))
+		f.revertKey(http.MethodPut, "d1/k0001")
+		if len(listRewrites(t, older, f.newHookedSource(passHooks{}))) == 0 {
+			violation = errors.New("the list lacks d1/k0001")
 		}
 	})
 }
