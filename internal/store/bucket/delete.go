@@ -32,8 +32,15 @@ func (s *Store) DeleteUnlessProtected(ctx context.Context, name string, refusal 
 		if err != nil {
 			return err
 		}
-		if current := latest.bucket; refusal != nil && (current.IsVersioned() || current.state == stateEnabling || current.Settings.Get(SettingLifecycle) != "") {
+		if current := latest.bucket; refusal != nil && (current.IsVersioned() || current.Settings.Get(SettingLifecycle) != "") {
 			return refusal
+		} else if refusal != nil && current.state == stateEnabling {
+			// No other request ends an enabling whose node has died before its first fence. This one waits as a write does.
+			s.cache.Delete(name)
+			if _, err := s.getActive(ctx, name, Bucket{state: stateEnabling}); err != nil {
+				return err
+			}
+			continue
 		}
 		if latest.bucket.state != stateDeleting {
 			if err := check.Confirm(ctx); err != nil {

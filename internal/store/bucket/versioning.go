@@ -23,6 +23,10 @@ const versioningLead = 2 * time.Second
 // fencedSettlementTimeout bounds the settlement for which the bucket's writes wait. It covers two syncs of a very slow disk.
 const fencedSettlementTimeout = 10 * time.Second
 
+// MaxStalledWriteCount bounds the writes of a node that wait for slow enablings. Each holds an admission slot, so the bound
+// is half of the smallest default pool, and leaves the rest to other buckets. Further writes fail with ErrConflict.
+const MaxStalledWriteCount = 32
+
 // Settler decides the failed writes of a set. heal.Service implements it.
 type Settler interface {
 	// SettleSet returns once every commit that a disk of set has accepted is on a quorum, or can never win.

@@ -13,7 +13,8 @@ import (
 // ListParts returns up to limit parts whose numbers exceed marker.
 func (s *Store) ListParts(ctx context.Context, bucketName, key, uploadID string, marker, limit int) (page *PartPage, err error) {
 	limit = min(max(limit, 0), MaxPartNumber)
-	err = s.withUpload(ctx, bucketName, key, uploadID, func(_ bucket.Bucket, upload quorum.Target) error {
+	err = s.withUpload(ctx, bucketName, key, uploadID, func(current bucket.Bucket, upload quorum.Target) error {
+		upload.BucketGeneration = current.GetReadView().Generation
 		entries, err := s.scanParts(ctx, upload, marker, limit+1)
 		if err != nil {
 			return err
