@@ -13,3 +13,5 @@
 **Cost.** A job that renames only the rows now fails after each pass with changes. Without a record, `diff` reads the first line of each scope file in two directories.
 
 **What remains.** A manifest that is taken to a directory without such a file, or saved again without Parquet's metadata, equals one of another tool (`TestKnownBugManifestThatIsMovedAwayFromItsRecordHidesADeletion`).
+
+Later changes: [settlements-3](settlements-3.md), and [settlements-6](settlements-6.md), which replaced the field `applied`.

@@ -64,6 +64,11 @@
 | [retests-2](retests-2.md) | the guard against hidden overlaps missed one branch of a union |
 | [scan-shared-streams](scan-shared-streams.md) | two consumers of one `scan` shared its rows |
 | [sequences-1](sequences-1.md) | `ls` and `du` failed on a gateway that served plain pages |
+| [settlements-1](settlements-1.md) | `diff --changed` omitted a key that a gateway with a slow clock had reverted |
+| [settlements-2](settlements-2.md) | `sync` trusted a record that 0.4.0 had saved for an untrusted file system |
+| [settlements-3](settlements-3.md) | a stale scope record hid that `OLD` had lost its changes |
+| [settlements-5](settlements-5.md) | `sync` hashed a seeded destination on an overlay in every run |
+| [settlements-6](settlements-6.md) | `diff` refused a renamed manifest that 0.4.0 had written with `--apply-changes` |
 | [spec-1](spec-1.md) | `undelete` destroyed versions where versioning was suspended |
 | [spec-4](spec-4.md) | `sync` to a FUSE mount synced no data |
 | [spec-5](spec-5.md) | a key that the destination rewrote replaced another key |

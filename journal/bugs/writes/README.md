@@ -79,6 +79,7 @@
 | [version-leftovers](version-leftovers.md) | interrupted requests left wrong entries in a key's history |
 | [promotion-clock](promotion-clock.md) | lifecycle expiry hides a version that a slow gateway has just made current |
 | [own-decision](own-decision.md) | a completion was refused by its own decision |
+| [settlements-4](settlements-4.md) | a stalled enabling blocked ListParts, other buckets' PUTs and DeleteBucket |
 | [versions-3](versions-3.md) | versions that expired during a change of the rules were in no log |
 | [versions-7](versions-7.md) | two removals left a key with neither an object nor a marker |
 | [versions-8](versions-8.md) | a stale bucket record gave 403 for an ordinary delete |
