@@ -18,4 +18,5 @@
 | [full-rig-0.4.0](full-rig-0.4.0.md) | The wave and 200 real jobs on 40 million objects, with the code of 0.4.0. |
 | [targets-0.4.0](targets-0.4.0.md) | The targets of 0.4.0, met and missed. |
 | [cost-of-fixes-0.5.0](cost-of-fixes-0.5.0.md) | Plain requests and the wave after the first fixes of 0.4.0's bugs. |
+| [full-rig-0.5.0](full-rig-0.5.0.md) | The wave, an import, a silent rack, a power loss, an emptied node and 204 jobs on 48 machines. |
 | [idle-client-cores](idle-client-cores.md) | Why a fifth of a client's cores is idle in the proxied wave. |

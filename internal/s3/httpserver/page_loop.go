@@ -62,7 +62,7 @@ func (l *pageLoops) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	connection := request.Context().Value(connectionKey{}).(*lineLimitConnection)
 	isPage := isPageRequest(request)
 	// Unread bytes would have to follow those that the server has buffered.
-	if !isPage || connection.pageCount < minConsecutivePages || len(connection.unread) > 0 {
+	if !isPage || connection.pageCount < minConsecutivePages || len(connection.unread) > 0 || !hasSmallHeader(request) {
 		l.handler.ServeHTTP(writer, request)
 		if connection.pageCount++; !isPage || connection.GetRequestOwner() == "" {
 			connection.pageCount = 0

@@ -296,6 +296,22 @@ func TestPageLoopNeedsAuthenticatedRequests(t *testing.T) {
 	}
 }
 
+func TestLargeHeaderStartsNoPageLoop(t *testing.T) {
+	address, stop := startPageServer(t, 8, reportLoop)
+	for _, extraLines := range []string{strings.Repeat("A:\r\n", maxPageHeaderLines), "A: " + strings.Repeat("a", maxPageHeaderBytes) + "\r\n"} {
+		connection := dialWithPages(t, address, minConsecutivePages)
+		connection.sendText(strings.TrimSuffix(pageRequest, "\r\n") + extraLines + "\r\n")
+		largeLoop := connection.readBody()
+		connection.sendText(pageRequest)
+		if smallLoop := connection.readBody(); largeLoop != "server" || smallLoop != "pages" {
+			t.Errorf("%d extra bytes: expected the loops server and pages, actual %s and %s", len(extraLines), largeLoop, smallLoop)
+		}
+	}
+	if err := stop(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestPageLoopHasDeadlineInEveryState(t *testing.T) {
 	const timeout = time.Second
 	for _, test := range []struct {

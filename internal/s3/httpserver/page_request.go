@@ -7,8 +7,24 @@ import (
 	"strings"
 )
 
-// maxPageHeaderLines exceeds the header lines of the listings of all common clients.
-const maxPageHeaderLines = 32
+const (
+	// maxPageHeaderLines exceeds the header lines of the listings of all common clients.
+	maxPageHeaderLines = 32
+	// maxPageHeaderBytes is the size of net/http's read buffer, which bounds what parsePageRequest gets.
+	maxPageHeaderBytes = 4096
+)
+
+// hasSmallHeader reports whether request is within the limits of parsePageRequest. net/http retains the
+// request that starts a page loop until the loop ends, also while the connection is idle and no limit counts it.
+func hasSmallHeader(request *http.Request) bool {
+	lineCount, byteCount := 1, len(request.RequestURI)+len(request.Host)
+	for name, values := range request.Header {
+		for _, value := range values {
+			lineCount, byteCount = lineCount+1, byteCount+len(name)+len(value)
+		}
+	}
+	return lineCount <= maxPageHeaderLines && byteCount <= maxPageHeaderBytes
+}
 
 // isPageRequest reports whether request continues a listing, and needs none of the optional features of HTTP.
 func isPageRequest(request *http.Request) bool {

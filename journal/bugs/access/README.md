@@ -18,6 +18,7 @@
 | [gateways-1](gateways-1.md) | nodes cache the check of a proxy's credential for ever (also gateways-4) |
 | [gateways-2](gateways-2.md) | three faults of a proxy at its connection limit (also gateways-3 and gateways-5) |
 | [leads](leads.md) | the leads, the known limits K21 to K23, and gateways-6 (open) |
+| [loops-1](loops-1.md) | idle page loops retain large headers, beyond `--memory` |
 | [operators-7](operators-7.md) | a running proxy ignores a replaced authority file |
 | [readers-3](readers-3.md) | a proxy exceeds `--memory` under a wave of long keys (fixed in part) |
 | [spec-8](spec-8.md) | a `--read-write` key turns versioning off by recreating an empty bucket |
