@@ -16,13 +16,18 @@ import (
 // HasFiles reports whether the end of each of a write's files is readable.
 func (s *Store) HasFiles(id record.WriteID, segments []diskapi.Segment) bool {
 	for _, segment := range segments {
-		segmentID := diskapi.SegmentID{WriteID: id, Index: segment.Index}
-		if err := s.disk.BadSectors.ProbeFile(s.fileSystem, badsector.Read{Segment: segmentID}, s.FindPath(id, segment.Index), segment.Size); err != nil {
-			s.disk.NoteFailedRead(segmentID, err)
+		if err := s.ProbeFile(id, segment); err != nil {
+			s.disk.NoteFailedRead(diskapi.SegmentID{WriteID: id, Index: segment.Index}, err)
 			return false
 		}
 	}
 	return true
+}
+
+// ProbeFile reads the last byte of a file. The error is that of the file system.
+func (s *Store) ProbeFile(id record.WriteID, segment diskapi.Segment) error {
+	target := badsector.Read{Segment: diskapi.SegmentID{WriteID: id, Index: segment.Index}}
+	return s.disk.BadSectors.ProbeFile(s.fileSystem, target, s.FindPath(id, segment.Index), segment.Size)
 }
 
 func (s *Store) readFile(path string, request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
