@@ -20,6 +20,8 @@ import (
 const (
 	// A node has clients for clientTimeout after minClientCallCount calls within that time. Its own periodic reads are fewer.
 	clientTimeout, minClientCallCount = time.Second, 8
+	// A node has requests for requestTimeout after a single one. Random polls almost always find one such node among 16 within that time.
+	requestTimeout = 5 * time.Second
 	// Each sample of the load polls pollsPerSample peers. The delay is the median of the last maxPollCount polls, so one slow peer has no effect.
 	pollsPerSample, maxPollCount = 2, 5
 	// The lowest latency within the last one or two baselineWindows counts as that of the idle hardware.
@@ -28,8 +30,11 @@ const (
 	networkSlack, driveSlack = 1.25, 2
 )
 
-// clientsMethod returns the callee's hasOwnClients. A node that a move fills has none, and yet competes with those of its sources.
-var clientsMethod = rpc.Method[rpc.JSONMessage[struct{}], rpc.JSONMessage[bool]]{ID: 55, Timeout: time.Second, IsUrgent: true}
+// clientsMethod describes the callee's own clients. A node that a move fills has none, and yet competes with those of its sources.
+var clientsMethod = rpc.Method[rpc.JSONMessage[struct{}], rpc.JSONMessage[clientsReply]]{ID: 55, Timeout: time.Second, IsUrgent: true}
+
+// clientsReply has the results of hasOwnClients and hasOwnRequests.
+type clientsReply struct{ HasClients, HasRequests bool }
 
 // loadMeter measures the load to which background work yields. It is safe for concurrent use.
 type loadMeter struct {
@@ -40,10 +45,14 @@ type loadMeter struct {
 	disks atomic.Pointer[disk.Host]
 	// clientCallCount counts the S3 requests of the node's gateway, and the calls that the requests of any gateway cause.
 	clientCallCount atomic.Int64
+	// ownRequestTime is when the node's gateway last received an S3 request, in Unix nanoseconds.
+	ownRequestTime atomic.Int64
 
 	mutex sync.Mutex // guards the fields below, and those of polls
 	// countStartTime is when clientCallCount last passed a multiple of minClientCallCount. ownClientTime and peerClientTime are the last signs of clients.
 	countStartTime, ownClientTime, peerClientTime time.Time
+	// peerRequestTime is when a peer last replied with HasRequests.
+	peerRequestTime time.Time
 	// polls are the recent ones, oldest first.
 	polls           []*loadPoll
 	network, drives latencyBaseline
@@ -78,8 +87,8 @@ func (b *latencyBaseline) computeQueueDelay(latency time.Duration, slack float64
 
 // register answers the polls of peers, and counts the leases, each of which stands for a whole transfer.
 func (m *loadMeter) register(mux *rpc.Mux) {
-	clientsMethod.HandleInline(mux, func(_ *rpc.JSONMessage[struct{}], respond func(*rpc.JSONMessage[bool], error)) {
-		respond(&rpc.JSONMessage[bool]{Value: m.hasOwnClients()}, nil)
+	clientsMethod.HandleInline(mux, func(_ *rpc.JSONMessage[struct{}], respond func(*rpc.JSONMessage[clientsReply], error)) {
+		respond(&rpc.JSONMessage[clientsReply]{Value: clientsReply{HasClients: m.hasOwnClients(), HasRequests: m.hasOwnRequests()}}, nil)
 	})
 	admit := mux.Admit
 	mux.Admit = func(method rpc.MethodID, payload []byte) ([]byte, error) {
@@ -88,6 +97,16 @@ func (m *loadMeter) register(mux *rpc.Mux) {
 		}
 		return admit(method, payload)
 	}
+}
+
+func (m *loadMeter) addRequest() {
+	m.ownRequestTime.Store(time.Now().UnixNano())
+	m.addClientCall()
+}
+
+// hasOwnRequests takes the absolute value because the wall clock may have been set back.
+func (m *loadMeter) hasOwnRequests() bool {
+	return time.Since(time.Unix(0, m.ownRequestTime.Load())).Abs() < requestTimeout
 }
 
 func (m *loadMeter) addClientCall() { m.addClientCalls(1) }
@@ -135,12 +154,15 @@ func (m *loadMeter) startPoll(peer layout.NodeIndex) {
 	m.mutex.Lock()
 	m.polls = append(m.polls[max(len(m.polls)-maxPollCount+1, 0):], poll)
 	m.mutex.Unlock()
-	clientsMethod.Start(m.transport, peer, new(rpc.JSONMessage[struct{}]), func(reply *rpc.JSONMessage[bool], err error) {
+	clientsMethod.Start(m.transport, peer, new(rpc.JSONMessage[struct{}]), func(reply *rpc.JSONMessage[clientsReply], err error) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if poll.endTime, poll.hasFailed = time.Now(), err != nil && !errors.Is(err, rpc.ErrTimeout); err == nil {
-			if m.network.addSample(poll.endTime.Sub(poll.startTime)); reply.Value {
+			if m.network.addSample(poll.endTime.Sub(poll.startTime)); reply.Value.HasClients {
 				m.peerClientTime = poll.endTime
+			}
+			if reply.Value.HasRequests {
+				m.peerRequestTime = poll.endTime
 			}
 		}
 	})
@@ -180,6 +202,7 @@ func (m *loadMeter) summarizePolls(hasOwnClients bool, syncLatency time.Duration
 	}
 	m.drives.addSample(syncLatency)
 	load := background.Load{HasClients: hasOwnClients || !isKnown || time.Since(m.peerClientTime) < clientTimeout, QueueDelay: m.drives.computeQueueDelay(syncLatency, driveSlack)}
+	load.HasRequests = m.hasOwnRequests() || time.Since(m.peerRequestTime) < requestTimeout
 	if slices.Sort(roundTrips); len(roundTrips) > 0 {
 		load.QueueDelay = max(load.QueueDelay, m.network.computeQueueDelay(roundTrips[len(roundTrips)/2], networkSlack))
 	}

@@ -23,7 +23,7 @@ func (r *router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	} else if err := r.checkCreated(); err != nil {
 		admin.RefuseRequest(writer, err)
 	} else {
-		r.load.addClientCall()
+		r.load.addRequest()
 		r.s3Handler.ServeHTTP(writer, request)
 	}
 }

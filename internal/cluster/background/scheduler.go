@@ -59,6 +59,8 @@ const (
 type Load struct {
 	// HasClients is false if the node has not worked for a client recently. Nothing yields then.
 	HasClients bool
+	// HasRequests is set after any recent request. Too few for HasClients delay no step, but keep each one short.
+	HasRequests bool
 	// QueueDelay is the time that a call currently waits for cores, sockets and drives.
 	QueueDelay time.Duration
 	// CoreCount is the number of cores that the node may use. Zero counts as one.
@@ -81,9 +83,10 @@ type Scheduler struct {
 
 	mutex sync.Mutex // guards the fields below, and those of queues
 	// level is the share of a class with weight 1 while hasClients is set.
-	level      float64
-	hasClients bool
-	coreCount  int
+	level       float64
+	hasClients  bool
+	hasRequests bool
+	coreCount   int
 	// hasWaited is set if level has delayed a step since adjustTime.
 	hasWaited  bool
 	adjustTime time.Time
@@ -121,6 +124,9 @@ func NewScheduler(getLoad func() Load, registerer prometheus.Registerer) *Schedu
 
 // Step is a unit of work in progress. The zero Step is valid.
 type Step struct {
+	// MayBeLong is set if no client is there to wait behind the step. Its work may then exceed a few milliseconds.
+	MayBeLong bool
+
 	scheduler *Scheduler
 	work      Work
 	startTime time.Time
@@ -132,7 +138,7 @@ type Step struct {
 // A step should take a few milliseconds, because nothing interrupts it.
 func (s *Scheduler) StartStep(ctx context.Context, work Work) (Step, error) {
 	if s == nil || ctx.Err() != nil {
-		return Step{}, ctx.Err()
+		return Step{MayBeLong: true}, ctx.Err()
 	}
 	turn, arrivalTime := s.queues[work.Class].turn, time.Now()
 	select {
@@ -169,7 +175,7 @@ func (s *Scheduler) adjustLevel() {
 	load := s.getLoad()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch s.hasClients, s.coreCount = load.HasClients, load.CoreCount; {
+	switch s.hasClients, s.hasRequests, s.coreCount = load.HasClients, load.HasRequests, load.CoreCount; {
 	case !load.HasClients:
 		s.level = minLevel // The first clients find the node idle.
 	case load.QueueDelay > targetDelay:
@@ -198,7 +204,7 @@ func (s *Scheduler) tryStart(work Work, arrivalTime time.Time) (Step, time.Durat
 		return Step{}, delay
 	}
 	q.debt += work.computeCharge(q.meanStepTime)
-	return Step{scheduler: s, work: work, startTime: now, chargedTime: q.meanStepTime}, 0
+	return Step{MayBeLong: !s.hasClients && !s.hasRequests, scheduler: s, work: work, startTime: now, chargedTime: q.meanStepTime}, 0
 }
 
 // payDebt advances updateTime to now, for a step that has waited since arrivalTime. Only such a wait makes the debt negative:

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -32,8 +31,8 @@ const (
 	maxRebuildRetryTime, rebuildRetryInterval = time.Minute, time.Second
 )
 
-// StepStarter waits until a rebuild may decode stripes with byteCount bytes of the object.
-type StepStarter = func(ctx context.Context, byteCount int) (background.Step, error)
+// StepStarter waits until a rebuild may decode stripes with byteCount bytes of the object, or longByteCount if the step may be long.
+type StepStarter = func(ctx context.Context, byteCount, longByteCount int) (background.Step, error)
 
 // Register adds the store's methods to mux.
 func (s *Store) Register(mux *rpc.Mux) {
@@ -124,37 +123,25 @@ type pendingRun struct {
 	targets layout.DiskMask
 }
 
-// listRuns cuts segments into runs of about 1 MiB of each shard. A source then takes one call, wake-up and seek for all of them.
-func (r *rebuild) listRuns(segments []storedSegment) iter.Seq[pendingRun] {
-	stripeCount := min(max(r.store.layout.SetSize()/2, 1), maxDecodedRunStripes)
-	return func(yield func(pendingRun) bool) {
-		for index := range segments {
-			stored := &segments[index]
-			for offset := int64(0); offset < stored.size; {
-				run := r.store.getCode(stored.segment).FindRun(stored.size, offset, stripeCount)
-				if offset += int64(run.GetRunSize()); !yield(pendingRun{stored: stored, run: run}) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // rebuildSegments writes the files of segments to the disks in r.live, and drops those that fail.
 func (r *rebuild) rebuildSegments(ctx context.Context, segments []storedSegment) error {
 	var window []pendingRun
-	for pending := range r.listRuns(segments) {
-		if len(window) >= max(decodeWindow/r.live.Count(), minDecodeWindow) {
-			if err := r.writeRun(ctx, window[0]); err != nil {
+	for index := range segments {
+		stored := &segments[index]
+		for offset := int64(0); offset < stored.size; {
+			if len(window) >= max(decodeWindow/r.live.Count(), minDecodeWindow) {
+				if err := r.writeRun(ctx, window[0]); err != nil {
+					return err
+				}
+				window = window[1:]
+			}
+			stored.dropped = r.live
+			pending := pendingRun{stored: stored}
+			if err := r.startDecoding(ctx, &pending, offset); err != nil {
 				return err
 			}
-			window = window[1:]
+			window, offset = append(window, pending), offset+int64(pending.run.GetRunSize())
 		}
-		pending.stored.dropped = r.live
-		if err := r.startDecoding(ctx, &pending); err != nil {
-			return err
-		}
-		window = append(window, pending)
 	}
 	for _, pending := range window {
 		if err := r.writeRun(ctx, pending); err != nil {
@@ -226,25 +213,33 @@ func (r *rebuild) countDecoderNodes() int {
 	return len(slices.Compact(nodes))
 }
 
-// startDecoding sets pending.reply, unless no other node can decode the run.
-func (r *rebuild) startDecoding(ctx context.Context, pending *pendingRun) error {
-	stored, stripeCount := pending.stored, 1+pending.run.FollowingCount
+// startDecoding sets pending.run to the run at offset, and pending.reply unless no other node can decode it.
+// A run has about 1 MiB of each shard, for which a source takes one call, wake-up and seek. Beside clients it is a single
+// stripe, because their calls queue behind it on each link, and the scheduler's share counts steps of any size.
+func (r *rebuild) startDecoding(ctx context.Context, pending *pendingRun, offset int64) error {
+	stored, code := pending.stored, r.store.getCode(pending.stored.segment)
+	pending.run = code.FindRun(stored.size, offset, min(max(r.store.layout.SetSize()/2, 1), maxDecodedRunStripes))
 	decoder, found := r.selectDecoder(stored)
 	if !found {
 		return nil
 	}
-	weight := int64(stripeCount * max(fullDecoderNodeCount/r.countDecoderNodes(), 1))
+	stripeWeight := int64(max(fullDecoderNodeCount/r.countDecoderNodes(), 1))
+	weight := int64(1+pending.run.FollowingCount) * stripeWeight
 	if err := r.store.delegatedStripes.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	step, err := r.startStep(ctx, pending.run.GetRunSize())
+	step, err := r.startStep(ctx, pending.run.Size, pending.run.GetRunSize())
 	if err != nil {
 		r.store.delegatedStripes.Release(weight)
 		return err
 	}
+	if !step.MayBeLong {
+		r.store.delegatedStripes.Release(weight - stripeWeight)
+		pending.run, weight = code.FindRun(stored.size, offset, 1), stripeWeight
+	}
 	request := &diskapi.DecodeBlockRequest{
 		Set: r.set, Targets: r.live, Key: r.key, Record: r.stored, SegmentIndex: stored.file.Index, SegmentSize: stored.size, DataShards: stored.dataShards, Seed: stored.seed,
-		Offset: pending.run.Offset, StripeCount: stripeCount, Avoided: layout.DiskMask(r.avoided.Load()), Reported: layout.DiskMask(r.reported.Load()),
+		Offset: pending.run.Offset, StripeCount: 1 + pending.run.FollowingCount, Avoided: layout.DiskMask(r.avoided.Load()), Reported: layout.DiskMask(r.reported.Load()),
 	}
 	result := make(chan *diskapi.DecodeBlockReply, 1)
 	diskapi.DecodeBlock.Start(r.store.client.Transport, r.store.layout.GetNode(r.getDisk(decoder)), request, func(reply *diskapi.DecodeBlockReply, err error) {
@@ -295,7 +290,7 @@ func (r *rebuild) decodeStripe(ctx context.Context, stored *storedSegment, strip
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	step, err := r.startStep(ctx, uncountedBytes)
+	step, err := r.startStep(ctx, uncountedBytes, uncountedBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (p *payload) linkTwinFiles(ctx context.Context, index layout.DiskIndex, sta
 		}
 	}
 	err = p.store.VerifyTwinFiles(disk, &p.stored, &diskapi.Payload{Header: p.header.encode(writeID)}, twin, func(request *diskapi.ReadSegmentRequest) (*diskapi.ReadSegmentReply, error) {
-		step, err := startStep(ctx, 0)
+		step, err := startStep(ctx, 0, 0)
 		if err != nil {
 			return nil, err
 		}
