@@ -42,6 +42,7 @@
 | [media-5](media-5.md) | the slow failures of a drive applied to its replacement |
 | [rebuild-restarts](rebuild-restarts.md) | A brief fault restarted the rebuild of a huge object |
 | [recheck-4](recheck-4.md) | an exhausted disk did not free deleted small objects |
+| [refills-1](refills-1.md) | a rebuild could count a read error on a drive without a fault |
 | [relocation-space](relocation-space.md) | the payload collector took a full disk offline |
 | [reports-1](reports-1.md) | the slow read error of a small object outlasts its fault |
 | [reports-2](reports-2.md) | a retried GET kept a drive on a slow sector |

@@ -9,6 +9,7 @@
 | [C8](C8.md) | delays without a wrong answer (open; also A13) |
 | [C20](C20.md) | the part lists of running downloads exceeded their slots (in part) |
 | [pages-1](pages-1.md) | large pages hold their memory while they queue a second time |
+| [refills-2](refills-2.md) | a rebuild in runs of stripes delayed clients on slow links (fixed in part) |
 | [stress-1](stress-1.md) | large PUTs collapsed on saturated drives |
 | [stress-2](stress-2.md) | range reads kept each other slow |
 | [stress-3](stress-3.md) | slow listings of one key failed another key's first listing |
