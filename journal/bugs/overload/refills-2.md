@@ -18,7 +18,7 @@ Requests that are too few to slow background work also keep its steps short: one
 | runs | 0.89 s | 2.27 s | 11 s |
 | fixed, three times | 0.32, 0.37, 0.35 s | 0.58, 0.67, 0.80 s | 15, 21, 18 s |
 
-The rebuild stays faster than at b0a7c5f1 because the node's four disks share each decoding. Such a step sends four blocks instead of one, which may be why GETs remain a little slower.
+In one further pair on a quiet machine, both b0a7c5f1 and the fix had a median of 0.26 s, and rebuilt in 46 and 16 s. The fix stays faster because the node's four disks share each decoding.
 
 On 16 nodes with links of 100 Mbit/s, the 95th percentile of small PUTs beside GETs was 0.13 s with single stripes, as at b0a7c5f1. The tester had 0.85 to 1.24 s with runs.
 With only three PUTs a second there, nothing yields. Their median was 0.07 and 0.33 s at b0a7c5f1, 0.17 and 0.38 s with a first fix that ignored so few requests, and 0.05 and 0.18 s with this one. Each figure has only 11 to 14 samples.
@@ -27,7 +27,7 @@ With only three PUTs a second there, nothing yields. Their median was 0.07 and 0
 
 **Tests.** `TestRebuildDecodesSingleStripesBesideClients` fails without the fix. `TestSingleRequestOfAPeerCountsUntilItsTimeout` covers the polls.
 
-**Cost.** Beside clients, the gain of the runs is gone. The reply to a poll of the load has a second field.
+**Cost.** Beside clients, the gain of the runs is gone. The idle speed [is unchanged](../../decisions/growth/rebuild-runs.md#single-stripes-beside-clients). The reply to a poll of the load has a second field.
 
 **Open.** The nodes do not notice a gateway outside their group whose requests cause fewer than 8 calls a second on each: a disk cannot tell those from the nodes' own periodic reads.
 `TestSingleRequestOfAGatewayOutsideTheGroupCounts` is expected to fail. Also, the runs that are in flight when the first client arrives are not interrupted.

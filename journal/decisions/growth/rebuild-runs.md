@@ -79,7 +79,7 @@ Not built: a chain in which each source adds its share to a partial sum. It keep
 ## Costs
 
 - **Memory.** The peak of a decoding node rose from 96 to 102 MiB to 118 to 129 MiB. That of the rebuilding node is the same.
-- **Clients.** The scheduler counts a run as one step, so the same share rebuilds more, in larger bursts. The first steps start before any has been timed.
+- **Clients, until [24f26512](#single-stripes-beside-clients).** The scheduler counted a run as one step, so the same share rebuilt more, in larger bursts.
   Four closed-loop clients saturated the cores. The table has their rate and p99 during the rebuild, over those of the 5 s before it. The first figure of GETs and PUTs is for 120 objects, and the others are for 24.
 
 | requests | rate, before | after | p99, before | after | rebuild's time, before | after |
@@ -88,7 +88,24 @@ Not built: a chain in which each source adds its share to a partial sum. It keep
 | PUTs of 1 KiB | 1.07, 0.79, 0.84, 0.76 | 0.85, 0.83, 0.83, 0.72 | 0.8, 1.3, 1.4, 1.1 | 1.5, 1.1, 2.0, 1.9 | 59, 9, 15, 10 s | 26, 8, 5, 7 s |
 | pages | 0.84, 0.74 | 0.88, **0.42** | 1.3, 1.8 | 1.2, **7.5** | 12, 10 s | 6, 2 s |
 
-  The worst run rebuilt its 32 MiB within a second. That was not traced; the burst at the start is the suspect. Shorter runs while a node has clients would bound it, and were not tried.
+  The worst run rebuilt its 32 MiB within a second.
 - **Protocol.** `DecodeBlock` names several targets and stripes.
 
 `TestOtherNodesDecodeTheBlocksOfARebuild` now expects a call for each run, not each stripe.
+
+## Single stripes beside clients
+
+Accepting that cost was wrong: on slow links it made GETs four times as slow ([refills-2](../../bugs/overload/refills-2.md)). Since 24f26512, a run is one stripe unless the cluster is idle.
+
+The idle speed is kept. On a quiet machine, 400 objects of 16 MiB were rebuilt at 95, 103 and 99 MiB/s with that commit, and at 100, 104 and 97 without it, alternately. The limit was not measured there.
+
+Pages of four clients during the rebuild of 24 such objects, over those of the 5 s before it:
+
+| code | rate, busy machine | p99 | rate, quiet machine | p99 |
+| --- | --- | --- | --- | --- |
+| b0a7c5f1 | 0.61, 0.74, 0.77 | 2.6, 1.4, 1.2 | 0.53, 0.54, 0.43 | 7.4, 2.6, 15.6 |
+| runs | 0.57, 0.84, 0.66 | 6.5, 2.0, 3.2 | 0.66, 0.72, 0.59 | 6.7, 3.9, 7.0 |
+| single stripes | 0.74, 0.93, 0.62 | 1.6, 1.4, 2.8 | 0.64, **0.40**, 0.67 | 2.2, **21.1**, 5.4 |
+
+**Wrong guess:** that the runs caused the fall to 0.42. b0a7c5f1 has it too, and it remains. Both worst runs rebuilt their 32 MiB in 1.2 s, so they hardly yielded.
+It is not traced. The suspect is the start: a node takes the cluster for idle after the first poll of a peer without clients, and only 4 of its 15 peers had any.
