@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -242,14 +243,23 @@ func TestRebuildIsNotReportedAsCorruption(t *testing.T) {
 	t.Parallel()
 	runScript(t, newQuietScenario(topology3Plus1), func(s *script) {
 		s.strict.putContent(scriptKey, bytes.Repeat([]byte{1}, 4<<20))
-		s.setRules(matchRequests(rpctest.Hold, diskapi.WriteSegment.ID, func(e rpctest.Envelope) bool {
+		var hasLaterBlocks atomic.Bool
+		// Only the stripes that the node decodes itself are written concurrently.
+		dropDecodings := matchRequests(rpctest.Drop, diskapi.DecodeBlock.ID, func(rpctest.Envelope) bool { return true })
+		s.setRules(dropDecodings, matchRequests(rpctest.Hold, diskapi.WriteSegment.ID, func(e rpctest.Envelope) bool {
 			var request diskapi.WriteSegmentRequest
 			_, err := request.UnmarshalMsg(e.Payload)
+			if err == nil && request.Offset > 0 {
+				hasLaterBlocks.Store(true)
+			}
 			return err == nil && request.Offset == 0
 		}))
 		s.replaceDisk(0, nil)
 		s.waitUntilVoting(0)
-		time.Sleep(3 * time.Second)
+		time.Sleep(diskapi.DecodeBlock.Timeout + 3*time.Second)
+		if !hasLaterBlocks.Load() {
+			s.test.Error("the rebuild wrote no later block, so the shard file has no hole")
+		}
 		s.requireNoError(s.machines[0].process.Load().Heal.StartScrub(s.test.Context(), layout.DiskID{}))
 		s.strict.getObject(scriptKey)
 		s.setRules()
