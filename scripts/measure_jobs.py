@@ -263,6 +263,8 @@ def main() -> int:
     parser.add_argument("--client-count", type=int, default=1)
     parser.add_argument("--start-at", type=int, default=int(time.time()) + 15, help="Unix time at which the writes begin")
     options = parser.parse_args()
+    if options.mirror == options.bucket:
+        parser.error(f"--mirror {options.mirror!r} must differ from --bucket, because the answers are compared with a bucket that does not change")
     with tempfile.TemporaryDirectory() as directory:
         benchmark = Benchmark(options, Path(directory))
         jobs, figures = benchmark.run_jobs()

@@ -43,3 +43,4 @@
 | [upgrades-0.4.0](upgrades-0.4.0.md) | Upgrades from every release, the packages, and the commands of the README. |
 | [review-final-overload-0.4.0](review-final-overload-0.4.0.md) | Review of admission, background work and the last changed tests: small PUTs over TLS bypassed the limiter. |
 | [fixes-after-0.4.0](fixes-after-0.4.0.md) | Thirteen testers of 0.4.0 and of its first fixes, and a run of all scripts. |
+| [speed-work-0.5.0](speed-work-0.5.0.md) | The page loop, the direct barrier, the bulk catch-up and the rebuild in runs. |

@@ -19,4 +19,5 @@
 | [stress-7](stress-7.md) | fallbacks added walks to a saturated cluster (C3; fixed in part) |
 | [V1](V1.md) | the limiter misses the first bounds on fairness (open) |
 | [V2](V2.md) | an upload counted toward the limit before its body had arrived |
+| [K32](K32.md) | writes fail beside 200 exact passes (open) |
 | [limits-2](limits-2.md) | an import or overload stopped the purges, and `MAY LOSE` fell to 0 |

@@ -11,3 +11,4 @@
 **Cost.** Fewer writes are admitted while healing is behind.
 
 **Still open.** On saturated nodes a late heartbeat lowers `MAY LOSE` for some seconds, although the disk may lack nothing.
+On [the full rig](../../measurements/full-rig-0.5.0.md#2-the-import) it fell to 2, and needed 198 s to return, because the slowest nodes had missed shards.
