@@ -59,11 +59,15 @@ func (m *ManifestFile) CheckChanges(newerPath string) error {
 				continue
 			}
 			path := filepath.Join(directory, entry.Name())
-			if m.HasScope() && path == filepath.Clean(m.scopeOrigin) {
+			if m.HasScope() && isSameFile(path, m.scopeOrigin) {
 				continue // The pass that it has replaced is an earlier one.
 			}
 			switch own, replaced := readChangedSummaries(path); {
-			case m.mayBeOfPass(own) && path != filepath.Clean(getScopePath(newerPath)): // A later pass may have the same rows.
+			case m.mayBeOfPass(own) && !isSameFile(path, getScopePath(newerPath)): // A later pass may have the same rows.
+				if m.HasScope() {
+					return fmt.Errorf("manifest %s is newer than its scope file, and has the rows of the later pass in %s; if it is from that pass, "+
+						"copy that file to %s; if it was only copied or touched, touch %[3]s", m.Path, path, getScopePath(m.Path))
+				}
 				return fmt.Errorf("manifest %s lacks the keys that changed during its pass, which %s has; copy that file to %s", m.Path, path, getScopePath(m.Path))
 			case m.mayBeOfPass(replaced):
 				return fmt.Errorf("manifest %s lacks the keys that changed during its pass, which %s had before it was replaced; "+
@@ -74,12 +78,20 @@ func (m *ManifestFile) CheckChanges(newerPath string) error {
 	return nil
 }
 
+// isSameFile is false unless both paths exist.
+func isSameFile(path, otherPath string) bool {
+	info, err := os.Stat(path)
+	otherInfo, otherErr := os.Stat(otherPath)
+	return err == nil && otherErr == nil && os.SameFile(info, otherInfo)
+}
+
 // mayHaveStaleScope reports whether the rows were written after their scope file, which then may have outlived an earlier
-// manifest with the same keys. A listing writes its scope file last. The record of Parquet is in no such file.
+// manifest with the same keys. A listing writes its scope file last, often within the same tick of the file system's clock.
+// The record of Parquet is in no such file.
 func (m *ManifestFile) mayHaveStaleScope() bool {
 	info, err := os.Stat(m.Path)
 	scopeInfo, scopeErr := os.Stat(m.scopeOrigin)
-	return err == nil && scopeErr == nil && !scopeInfo.ModTime().After(info.ModTime())
+	return err == nil && scopeErr == nil && info.ModTime().After(scopeInfo.ModTime())
 }
 
 // mayBeOfPass reports whether other has the manifest's rows, and is neither the pass of its record nor an earlier one.

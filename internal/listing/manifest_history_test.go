@@ -139,6 +139,29 @@ func TestStaleScopeRecordHidesNoLostChanges(t *testing.T) {
 	})
 }
 
+// A later pass has the same rows, and a change.
+func TestManifestWithItsOwnRecordIsAcceptedBesideALaterPass(t *testing.T) {
+	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
+		previous := f.writeManifest(f.newHookedSource(passHooks{}), inventory.CSV)
+		time.Sleep(2 * time.Second)
+		directory, name := filepath.Split(previous.Path)
+		_, err := inventory.WriteFile(t.Context(), f.newHookedSource(passHooks{afterFirstBlock: func() { f.put("a-created") }}), inventory.CSV, directory+"later", false)
+		requireNoError(t, err)
+		listRewrites(t, previous, f.newHookedSource(passHooks{}))
+		checkAtTime := func(rowSeconds int64, newerPath string) error {
+			requireNoError(t, errors.Join(os.Chtimes(previous.Path, time.Time{}, time.Unix(rowSeconds, 0)), os.Chtimes(directory+"."+name+".scope", time.Time{}, time.Unix(1, 0))))
+			return previous.CheckChanges(newerPath)
+		}
+		requireNoError(t, checkAtTime(1, ""))
+		if err := checkAtTime(2, ""); err == nil || !strings.Contains(err.Error(), "only copied or touched") {
+			t.Errorf("expected advice for a manifest that was touched, actual %v", err)
+		}
+		alias := filepath.Join(t.TempDir(), "alias")
+		requireNoError(t, os.Symlink(directory, alias))
+		requireNoError(t, checkAtTime(2, filepath.Join(alias, "later")))
+	})
+}
+
 func TestManifestThatIsCopiedAfterItsScopeFileIsAccepted(t *testing.T) {
 	runProxyTest(t, func(t *testing.T, f *proxyFixture) {
 		current := f.writeManifest(f.newHookedSource(passHooks{afterFirstBlock: func() { f.put("a-created") }}), inventory.CSV)

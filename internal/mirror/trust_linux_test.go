@@ -54,6 +54,22 @@ func TestOverwriteThatKeepsTheTimeIsCopiedWithoutChangeTimes(t *testing.T) {
 	}
 }
 
+// failingFlushSystem cannot protect a file's memory mappings.
+type failingFlushSystem struct{ directory.System }
+
+func (failingFlushSystem) FlushWrites(int) bool { return false }
+
+func TestOverwriteThatKeepsTheTimeIsCopiedAfterAFailedFlush(t *testing.T) {
+	runInDirection(t, up, func(f *fixture) {
+		f.options.System = failingFlushSystem{&typedSystem{System: f.freezeOldTimes(), fileSystemType: unix.EXT4_SUPER_MAGIC}}
+		for _, content := range []string{"1111", "2222"} {
+			f.source.write(contents{"a": content})
+			f.sync()
+			f.destination.expect(contents{"a": content})
+		}
+	})
+}
+
 func TestRecordsAreIgnoredOnlyForFilesOnAnUntrustedMount(t *testing.T) {
 	runInDirection(t, up, func(f *fixture) {
 		mount := func(source, target, fileSystemType string, flags uintptr) {

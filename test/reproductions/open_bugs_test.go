@@ -21,4 +21,5 @@ var openBugIDs = []string{
 	"readers-3",
 	"gateways-6",
 	"access-10b",
+	"followups-2",
 }

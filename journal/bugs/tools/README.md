@@ -101,3 +101,4 @@
 | [W5](W5.md) | `diff` could miss a moved object under both names |
 | [X3](X3.md) | a proxy answers 503 for good once its endpoints are removed |
 | [X7](X7.md) | a failed `diff` left the lists of an earlier run |
+| [followups-1](followups-1.md) | `diff` refuses an untouched manifest if file times are whole seconds |

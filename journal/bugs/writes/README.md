@@ -83,3 +83,4 @@
 | [versions-3](versions-3.md) | versions that expired during a change of the rules were in no log |
 | [versions-7](versions-7.md) | two removals left a key with neither an object nor a marker |
 | [versions-8](versions-8.md) | a stale bucket record gave 403 for an ordinary delete |
+| [followups-2](followups-2.md) | one batch delete exceeds the limit of stalled writes (open) |
