@@ -64,18 +64,19 @@ func (m *ManifestFile) CheckChanges(newerPath string) error {
 			}
 			switch own, replaced := readChangedSummaries(path); {
 			case m.mayBeOfPass(own) && !isSameFile(path, getScopePath(newerPath)): // A later pass may have the same rows.
-				if m.HasScope() {
-					return fmt.Errorf("manifest %s is newer than its scope file, and has the rows of the later pass in %s; if it is from that pass, "+
-						"copy that file to %s; if it was only copied or touched, touch %[3]s", m.Path, path, getScopePath(m.Path))
-				}
-				return fmt.Errorf("manifest %s lacks the keys that changed during its pass, which %s has; copy that file to %s", m.Path, path, getScopePath(m.Path))
+				return m.newLostChangesError(path + " describes")
 			case m.mayBeOfPass(replaced):
-				return fmt.Errorf("manifest %s lacks the keys that changed during its pass, which %s had before it was replaced; "+
-					"copy and rename a manifest NAME together with .NAME.scope", m.Path, path)
+				return m.newLostChangesError(path + " described before it was replaced")
 			}
 		}
 	}
 	return nil
+}
+
+// newLostChangesError recommends no scope file, because several passes can have the same rows, and a wrong record gives a wrong answer.
+func (m *ManifestFile) newLostChangesError(evidence string) error {
+	return fmt.Errorf("manifest %s may lack the keys that changed during its pass: its scope file is absent, invalid or older, and it has the rows of a pass with changes "+
+		"that %s; other passes can have those rows too, so use the manifest NAME with the .NAME.scope that was written with it, as mv and cp -p keep them", m.Path, evidence)
 }
 
 // isSameFile is false unless both paths exist.

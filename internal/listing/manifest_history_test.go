@@ -72,7 +72,7 @@ func TestManifestThatWasRenamedWithoutItsChangesIsDetected(t *testing.T) {
 				t.Errorf("expected an error with %q, actual %v", expected, err)
 			}
 		}
-		requireFailure("copy that file")
+		requireFailure(".scope describes")
 		_, err := inventory.WriteFile(t.Context(), f.newHookedSource(passHooks{}), inventory.CSV, current.Path, false)
 		requireNoError(t, err)
 		requireFailure("before it was replaced")
@@ -129,7 +129,7 @@ func TestStaleScopeRecordHidesNoLostChanges(t *testing.T) {
 			requireNoError(t, errors.Join(os.Chtimes(previous.Path, time.Time{}, time.Unix(1, 0)), os.Chtimes(scopePath, time.Time{}, time.Unix(2, 0))))
 			requireNoError(t, checkPrevious())
 			requireNoError(t, os.Rename(currentPath, previous.Path))
-			for _, expected := range []string{"copy that file", "before it was replaced"} {
+			for _, expected := range []string{".scope describes", "before it was replaced"} {
 				if err := checkPrevious(); err == nil || !strings.Contains(err.Error(), expected) {
 					t.Errorf("hasChange=%t: expected an error with %q, actual %v", hasChange, expected, err)
 				}
@@ -153,8 +153,8 @@ func TestManifestWithItsOwnRecordIsAcceptedBesideALaterPass(t *testing.T) {
 			return previous.CheckChanges(newerPath)
 		}
 		requireNoError(t, checkAtTime(1, ""))
-		if err := checkAtTime(2, ""); err == nil || !strings.Contains(err.Error(), "only copied or touched") {
-			t.Errorf("expected advice for a manifest that was touched, actual %v", err)
+		if err := checkAtTime(2, ""); err == nil || !strings.Contains(err.Error(), "other passes can have those rows") {
+			t.Errorf("expected a refusal that recommends no record, actual %v", err)
 		}
 		alias := filepath.Join(t.TempDir(), "alias")
 		requireNoError(t, os.Symlink(directory, alias))

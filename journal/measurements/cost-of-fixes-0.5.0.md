@@ -27,3 +27,16 @@ Rates are thousands a second, in the order of the runs. The ratio is that of the
 **Seen with both builds:** in most proxied waves and two direct ones, 300 to 900 pages fell back to a walk, and the disks scanned 4 to 10 times as many records. That is not traced.
 
 Versioned writes do pay; their figures are with [the decisions on writes](../decisions/writes/README.md).
+
+## After the speed work
+
+b0a7c5f1 and 86e0b27a, alternately on an idle 32-core machine: 16 nodes with 4 disks on tmpfs, `bench load --objects 400000`, `wave --cold --duration 8s` and `scenario small-objects --objects 40000`. No run had a violation.
+
+| thousands a second | before | after |
+| --- | --- | --- |
+| direct wave | 38.2, 37.2, 37.1 | 36.3, 36.1, 38.5 |
+| PUT | 18.2, 18.3, 19.4 | 19.3, 18.2, 19.2 |
+| GET | 28.4, 27.3, 29.1 | 28.7, 28.6, 29.5 |
+| DELETE | 23.4, 24.2, 23.3 | 24.3, 23.7, 25.1 |
+
+All ranges overlap.

@@ -17,7 +17,7 @@ One machine has neither that many records on a disk, nor three groups with their
 Commit 0d7368b1 with default settings and plain HTTP. 48 servers and 12 clients with 4 cores; 22 more clients joined for the jobs. 40 million objects of about 64 B.
 11 clients ran 200 listers through their proxies and 3,000 writes a second, and the twelfth ran `verify` and a `status` every 2 s. The cluster ran for 52 minutes.
 
-The hosts were much quieter than for 0.4.0: in the first wave they took 0.5% of the clients' time and 3% of the servers', against 8% and 17%. **So only the alternating runs compare two builds.**
+The hosts were much quieter than in the last test of the released 0.4.0, which is the column "0.4.0" below and is not [the earlier one](full-rig-0.4.0.md): in the first wave they took 0.5% of the clients' time and 3% of the servers', against 8% and 17%. **So only the alternating runs compare two builds.**
 "Before" is the client and proxy of b0a7c5f1, on the same new servers. Every other row is one run, and precedes the last fixes of the release.
 
 No wave had a violation, in 53 million pages. Neither had `verify`, in 164,000 operations beside the silent rack and the power loss. The check of the jobs was set up wrongly; see there.
@@ -32,6 +32,7 @@ The wave began 12 s after the import, with cold caches.
 | **limit** | 38 s | 38 s |
 | first pages: half, 90%, last of the clients | 0.6, 0.7, 0.7 s | 0.02 s after their starts |
 | finished: half, 90%, last | 94, 102, 102 s | 70, 94, 99 s |
+| the first client | 70 s | 54 s |
 | long tail | 0 s | 5 s |
 | a page: median, p99, slowest | 1.7, 7.7, 549 ms | 1.5, 6.9, 57 ms |
 | writes: acknowledged; p99 | all; 158 ms | |
@@ -50,6 +51,8 @@ The last clients were slower machines: a page cost them 0.41 ms, and the first o
 | 20 s | 73,300 | 82,300 | 1.13 | 0.200, 0.155 ms |
 | 20 s | 75,600 | 82,200 | 1.08 | 0.202, 0.155 ms |
 | 20 s | 80,400 | 86,900 | 1.09 | 0.190, 0.150 ms |
+
+Write p99 was 54 to 66 ms in the short waves after the change, and 52 to 58 ms before it.
 
 **The wave takes 1.33 times the ceiling's median pass, and 2.5 times the limit, so both targets are missed.** The median of the clients' own ratios to the ceiling is 1.23. Of a page's 0.51 ms of core time in the median pass:
 
@@ -70,6 +73,8 @@ The last clients were slower machines: a page cost them 0.41 ms, and the first o
 | the same, while the host took 32% and 62% of one feed server | 8,480, 4,710 | 19, 23 ms | |
 | `start-after` for 25 s, while it took 65% | 2,260 | 47 ms | |
 | on one client: one lister and no writes; 18 listers and no writes | | 8.8; 16.5 ms | |
+
+Write p99 was 56 ms beside V1, and 51 to 207 ms beside `start-after`.
 
 **The target of 20,200 is missed by far.** The [direct barrier](../decisions/listing/direct-barrier.md) gained 1.12 in the one undisturbed pair.
 

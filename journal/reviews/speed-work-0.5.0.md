@@ -11,7 +11,7 @@ Five models each read one part of the changes since b0a7c5f1, and tried to break
 | the fixes of those finds | 56 mapped writes; 112 removals under wrong clocks; 420 races of DeleteBucket | [followups-1](../bugs/tools/followups-1.md), [followups-2](../bugs/writes/followups-2.md) |
 
 They also compared each changed test with its predecessor. One was weaker, that of FAT, and was replaced. Its successor missed a failed flush, which now has its own test.
-No tester has seen the fix of followups-1, or the change of the test below.
+A sixth model found the test below as strict as before, and [four more cases](../bugs/tools/finals-1.md) in the fix of followups-1. No tester has seen the last wording of that message.
 
 **Only the broken variants saw one loss of coverage.** `TestRebuildIsNotReportedAsCorruption` still passed, unchanged, but no longer met a hole in a shard file, because runs of stripes are written in order.
 It now makes the node decode the stripes itself, and fails if no hole arises. Our first guess, a larger object, made no hole either; the new assertion showed that.

@@ -22,4 +22,5 @@ var openBugIDs = []string{
 	"gateways-6",
 	"access-10b",
 	"followups-2",
+	"finals-2",
 }

@@ -102,3 +102,4 @@
 | [X3](X3.md) | a proxy answers 503 for good once its endpoints are removed |
 | [X7](X7.md) | a failed `diff` left the lists of an earlier run |
 | [followups-1](followups-1.md) | `diff` refuses an untouched manifest if file times are whole seconds |
+| [finals-1](finals-1.md) | `diff` recommends the scope record of another pass (finals-2 and finals-4 are open) |

@@ -6,7 +6,7 @@
 
 **Cause.** A scope file with the time of its manifest counted as stale, although a listing writes the two within milliseconds. The exemption of `NEW`'s own record compared path strings.
 
-**Fix.** Only a manifest that is newer than its scope file is in doubt, and files are compared by identity. `diff` cannot tell a renamed manifest from a copied one, so the message now names both cases.
+**Fix.** Only a manifest that is newer than its scope file is in doubt, and files are compared by identity. Our first message then named both cases, which was [wrong too](finals-1.md).
 
 **Test.** `TestManifestWithItsOwnRecordIsAcceptedBesideALaterPass`, and the finder's script.
 

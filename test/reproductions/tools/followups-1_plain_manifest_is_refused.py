@@ -1,14 +1,11 @@
 """diff refuses an untouched manifest beside its own scope record, on a file system whose times are whole seconds.
 
-Its advice, to copy a later pass's record over that one, then makes diff omit an added key.
 --control gives ext4 inodes with nanoseconds. --tar does so too, and extracts the files from a tar archive. --output replaces the redirection.
 """
 
 import concurrent.futures
 import json
 import random
-import re
-import shutil
 import subprocess
 import sys
 import time
@@ -64,9 +61,6 @@ def run_test() -> tuple[int, str]:
         for name in refused[:1]:
             print(results[name])
             print("NEW is tuesday.txt by its absolute path:", cluster.run_command("diff", name, str(directory / "tuesday.txt"), "--added=-", index=0))
-            source, target = re.search(r"(?:which|later pass in) (\S+?)(?: has)?;.* copy that file to ([^\s,;]+)", results[name][1]).groups()
-            shutil.copy(directory / source, directory / target)
-            print(f"after that advice, expected (0, {KEY!r}), actual", cluster.run_command("diff", name, "wednesday.txt", "--added=-", index=0))
         return int(bool(refused)), f"{len(refused)} of {SAMPLE_COUNT} untouched manifests were refused"
 
 
