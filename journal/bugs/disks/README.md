@@ -81,3 +81,4 @@
 | [volumes-7](volumes-7.md) | brief read errors made a new disk ready without its shards |
 | [volumes-8](volumes-8.md) | a large PUT failed while healthy drives synced it |
 | [volumes-9](volumes-9.md) | `status` showed the scrub of a replaced disk as running |
+| [starts-1](starts-1.md) | an exhausted disk can fail to open after many starts (open) |
